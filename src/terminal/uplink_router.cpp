@@ -18,16 +18,18 @@ Time UplinkRouter::get_failure_time(Path path) {
                    node.map_overdue ? overdue_time : initial_time});
 }
 
+bool UplinkRouter::has_recent_receipt(Path path) {
+  return clock_.get_time() - paths_[path].receipt_time < receipt_lifetime;
+}
+
 UplinkRouter::Health UplinkRouter::get_health(Path path) {
   const Time receipt_time = paths_[path].receipt_time;
   if (get_failure_time(path) >
       std::max(receipt_time, clock_.get_time() - failure_penalty_duration)) {
     return Health::failed;
   }
-  return nodes_.get_node(path.first).is_announcing() ||
-                 clock_.get_time() - receipt_time < receipt_lifetime
-             ? Health::working
-             : Health::unknown;
+  return nodes_.get_node(path.first).is_announcing() || has_recent_receipt(path) ? Health::working
+                                                                                 : Health::unknown;
 }
 
 bool UplinkRouter::keeps_signal(UserId user, AccessNodeId node) const {
@@ -135,7 +137,8 @@ std::optional<AccessNodeId> UplinkRouter::select_node(const Terminal& terminal) 
   ranking = rank_nodes(user, region);
   const std::optional<AccessNodeId> node = find_best_node(user, region, ranking);
   if (!node) return std::nullopt;
-  if (get_health({*node, region}) != Health::working) {
+  // Maps show that a node runs, but not that it reaches the leader.
+  if (get_health({*node, region}) != Health::working || !has_recent_receipt({*node, region})) {
     probe_alternatives(user, {*node, region}, ranking);
   }
   return routes_[key] = *node;

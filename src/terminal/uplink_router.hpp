@@ -15,8 +15,8 @@ namespace skylease::terminal {
 /// Selects the access node that carries a terminal's uplink. Nearby terminals get the same node,
 /// so that their rows share datagrams.
 ///
-/// Trying failed nodes in turn would take one timeout each. While a terminal has no working path,
-/// the host therefore probes all nodes in its view at once, with empty batches.
+/// Trying failed nodes in turn would take one timeout each. After a failure, and until a path has
+/// a receipt, the host therefore probes all nodes in a terminal's view at once, with empty batches.
 class UplinkRouter {
  public:
   /// The path to the leader of a region through an access node.
@@ -52,6 +52,7 @@ class UplinkRouter {
   };
 
   Time get_failure_time(Path path);
+  bool has_recent_receipt(Path path);
   Health get_health(Path path);
   bool keeps_signal(UserId user, AccessNodeId node) const;
   std::vector<AccessNodeId> rank_nodes(UserId user, RegionId region);

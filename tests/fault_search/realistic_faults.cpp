@@ -80,7 +80,8 @@ class FaultGenerator : ScenarioWriter {
     const double duration_s =
         is_long_ ? lease_duration_s + random_.draw_uniform(0.5, 4) : draw_log_uniform(0.05, 6);
     add_line("duration_s = {:.3f}", duration_s);
-    record_event(start_s_ + duration_s);
+    end_s_ = start_s_ + duration_s;
+    record_event(end_s_);
   }
 
   void add_optional_duration() {
@@ -147,8 +148,13 @@ class FaultGenerator : ScenarioWriter {
     add_header(is_slow ? "slow_disk" : "full_disk");
     const bool selects_all = !is_single_ && random_.draw_bernoulli(0.5);
     add_string("target", selects_all ? "controller:*" : draw_replica_selector());
+    end_s_ = start_s_;
     add_optional_duration();
-    if (is_slow) add_line("sync_ms = {:.0f}", draw_log_uniform(10, 10'000));
+    if (!is_slow) return;
+    const double sync_ms = draw_log_uniform(10, 10'000);
+    add_line("sync_ms = {:.0f}", sync_ms);
+    // A sync that begins just before the fault ends still takes `sync_ms`.
+    record_event(end_s_ + sync_ms / 1000);
   }
 
   void add_hold() {
@@ -193,6 +199,7 @@ class FaultGenerator : ScenarioWriter {
 
   bool is_single_;
   const FaultTargets& targets_;
+  double end_s_ = 0;  ///< Of the last fault with a duration.
   double last_event_s_ = 0;
   int clock_step_count_ = 0;
   bool has_disk_loss_ = false;

@@ -190,6 +190,7 @@ class GroupFixture : public testing::Test {
   /// The result of each claim of a floor. Without one, results are lost.
   std::optional<ClaimOutcome> claim_outcome = ClaimOutcome::granted;
   bool returns_receipts = true;
+  std::array<bool, node_count> reaches_leader{true, true, true, true};
   Term receipt_term = 1;
   Duration leader_backlog{};
   Duration request_backlog{};
@@ -224,7 +225,7 @@ class GroupFixture : public testing::Test {
     }
     if (decoded.message.has_claim_request()) answer_claims(decoded);
     if (decoded.message.has_map_segment()) map_replies.push_back(decoded.message.map_segment());
-    if (decoded.batch_id != 0 && returns_receipts) {
+    if (decoded.batch_id != 0 && returns_receipts && reaches_leader[to_index(decoded.node)]) {
       deliver_message(make_downlink(
           decoded.node,
           {{decoded.batch_id}, {}, receipt_term, region, leader_backlog, request_backlog}));

@@ -128,6 +128,19 @@ TEST_F(Reports, IgnoresAReceiptFromADeposedLeader) {
   EXPECT_EQ(reports.size(), 2);
 }
 
+TEST_F(Reports, OneTimeoutFindsTheOnlyNodeThatReachesTheLeader) {
+  node_indexes = {0, 1, 2};
+  send_map(2, epoch, {{make_standby()}});
+  advance_epochs(30);
+  reaches_leader = {false, false, false, true};
+  group.set_demand(user, 5000);
+  change_map({{make_grant()}});
+  advance_epochs(20);
+  // The second report leaves together with the probes.
+  ASSERT_EQ(reports.size(), 3);
+  EXPECT_EQ(reports.back().node, AccessNodeId{3});
+}
+
 class ReportWindow : public GroupFixture {
  protected:
   static constexpr std::uint32_t user_count = 2000;
