@@ -11,7 +11,9 @@
 #include <thread>
 
 #include "runtime/directories/cluster_directory.hpp"
-#include "runtime/hosts/frame_stream.hpp"
+#include "runtime/directories/record_framing.hpp"
+#include "runtime/hosts/frame_cipher.hpp"
+#include "runtime/hosts/host_calls.hpp"
 #include "runtime/launcher.pb.h"
 
 namespace skylease::runtime {
@@ -21,22 +23,51 @@ namespace fs = std::filesystem;
 using asio::ip::tcp;
 using Clock = std::chrono::steady_clock;
 
-constexpr std::size_t chunk_bytes = FrameStream::max_frame_bytes / 2;
+constexpr std::size_t chunk_bytes = max_frame_bytes / 2;
 constexpr std::size_t max_connection_count = 16;
 constexpr Duration connect_retry_interval = 250ms;
 constexpr Duration accept_interval = 10ms;
 
-FrameStream make_stream(tcp::iostream connection, const TransferOptions& options) {
-  return {std::move(connection), derive_key(options.run_key, "history transfer, version 2"),
-          options.timeout};
-}
+/// Encrypted frames on one blocking connection. The functions throw `std::runtime_error`.
+class FrameStream {
+ public:
+  FrameStream(tcp::iostream stream, const TransferOptions& options)
+      : stream_(std::move(stream)),
+        timeout_(options.timeout),
+        cipher_(derive_key(options.run_key, "history transfer, version 2")) {}
 
-wire::TransferFrame receive_frame(FrameStream& stream) {
-  wire::TransferFrame frame;
-  if (!frame.ParseFromString(stream.receive_frame()))
-    throw std::runtime_error("a frame is malformed");
-  return frame;
-}
+  void send_frame(const wire::TransferFrame& frame) {
+    std::string bytes;
+    append_record(cipher_.seal_frame(frame.SerializeAsString()), bytes);
+    stream_.expires_after(timeout_);
+    stream_ << bytes << std::flush;
+    check_stream();
+  }
+
+  wire::TransferFrame receive_frame() {
+    stream_.expires_after(timeout_);
+    boost::endian::little_uint32_t size = 0;
+    stream_.read(reinterpret_cast<char*>(size.data()), sizeof size);
+    std::string sealed(size <= max_frame_bytes ? size.value() : 0, '\0');
+    stream_.read(sealed.data(), std::ssize(sealed));
+    check_stream();
+    const std::optional<std::string_view> body = cipher_.open_frame(sealed);
+    wire::TransferFrame frame;
+    if (!body || !frame.ParseFromArray(body->data(), static_cast<int>(body->size()))) {
+      throw std::runtime_error("a frame is not authentic");
+    }
+    return frame;
+  }
+
+ private:
+  void check_stream() const {
+    if (!stream_) throw std::runtime_error(stream_.error().message());
+  }
+
+  tcp::iostream stream_;
+  Duration timeout_;
+  FrameCipher cipher_;
+};
 
 /// Returns all files except the nodes' disks, configuration and keys.
 std::vector<fs::path> list_result_files(const ClusterDirectory& directory) {
@@ -64,7 +95,7 @@ void send_files(FrameStream& stream, const fs::path& directory) {
       if (!file.read(data.data(), std::ssize(data))) {
         throw std::runtime_error(fmt::format("cannot read {}", path.string()));
       }
-      stream.send_frame(frame.SerializeAsString());
+      stream.send_frame(frame);
       remaining_bytes -= data.size();
     } while (remaining_bytes > 0);
   }
@@ -118,10 +149,10 @@ class Collector {
     const fs::path partial_path =
         directory_.get_cluster_path() / fmt::format("transfer-{}", generate_seed());
     try {
-      FrameStream stream = make_stream(tcp::iostream(std::move(socket)), options_);
-      const std::string& name = options_.host_names.at(receive_frame(stream).host_index());
+      FrameStream stream(tcp::iostream(std::move(socket)), options_);
+      const std::string& name = options_.host_names.at(stream.receive_frame().host_index());
       stream.send_frame({});
-      for (auto frame = receive_frame(stream); frame.has_chunk(); frame = receive_frame(stream)) {
+      for (auto frame = stream.receive_frame(); frame.has_chunk(); frame = stream.receive_frame()) {
         store_chunk(frame.chunk(), partial_path);
         last_progress_time_ = Clock::now();
       }
@@ -155,10 +186,10 @@ void send_history(const TransferOptions& options, std::size_t host_index,
       tcp::iostream connection;
       connection.expires_after(options.timeout);
       connection.connect(to_tcp_endpoint(options.collector));
-      FrameStream stream = make_stream(std::move(connection), options);
+      FrameStream stream(std::move(connection), options);
       wire::TransferFrame greeting;
       greeting.set_host_index(host_index);
-      stream.send_frame(greeting.SerializeAsString());
+      stream.send_frame(greeting);
       stream.receive_frame();
       return send_files(stream, directory);
     } catch (const std::runtime_error& error) {

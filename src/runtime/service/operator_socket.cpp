@@ -66,6 +66,20 @@ json make_response(const std::function<json()>& get_result) {
   }
 }
 
+json take_result(json response) {
+  if (response.contains("input_error"))
+    throw InputError(response["input_error"].get<std::string>());
+  if (response.contains("error")) throw std::runtime_error(response["error"].get<std::string>());
+  return std::move(response["result"]);
+}
+
+void write_response(const std::shared_ptr<Connection>& connection, std::string response) {
+  connection->buffer = std::move(response);
+  asio::async_write(
+      connection->socket, asio::buffer(connection->buffer),
+      [connection](std::error_code error, std::size_t) { connection->socket.close(error); });
+}
+
 std::string exchange_messages(const std::filesystem::path& state_directory,
                               const std::string& request) {
   asio::io_context io;
@@ -99,12 +113,14 @@ struct OperatorSocket::Listener {
     asio::async_read(connection->socket,
                      asio::dynamic_buffer(connection->buffer, max_request_bytes),
                      [this, connection](std::error_code error, std::size_t) {
-                       if (error == asio::error::eof) requests.push_back(connection);
+                       if (error != asio::error::eof) return;
+                       requests.emplace_back(std::move(connection->buffer),
+                                             std::bind_front(write_response, connection));
                      });
   }
 
   Protocol::acceptor acceptor;
-  std::deque<std::shared_ptr<Connection>> requests;
+  std::deque<std::pair<std::string, HostCallServer::ResponseSender>> requests;
 };
 
 OperatorSocket::OperatorSocket(asio::io_context& io, const std::filesystem::path& state_directory)
@@ -116,21 +132,22 @@ OperatorSocket::OperatorSocket(asio::io_context& io, const std::filesystem::path
 
 OperatorSocket::~OperatorSocket() = default;
 
+void OperatorSocket::add_request(std::string text, HostCallServer::ResponseSender send_response) {
+  listener_->requests.emplace_back(std::move(text), std::move(send_response));
+}
+
 bool OperatorSocket::has_requests() const { return !listener_->requests.empty(); }
 
 void OperatorSocket::answer_requests(const Handler& handler) {
   // A handler that waits for the disk calls this function again, for the remaining requests.
   for (std::size_t count = listener_->requests.size(); count > 0 && has_requests(); --count) {
-    const std::shared_ptr<Connection> connection = std::move(listener_->requests.front());
+    const auto request = std::move(listener_->requests.front());
     listener_->requests.pop_front();
-    const Responder respond = [connection](const std::function<json()>& get_result) {
-      connection->buffer = encode_message(make_response(get_result));
-      asio::async_write(
-          connection->socket, asio::buffer(connection->buffer),
-          [connection](std::error_code error, std::size_t) { connection->socket.close(error); });
+    const Responder respond = [send = request.second](const std::function<json()>& get_result) {
+      send(encode_message(make_response(get_result)));
     };
     try {
-      handler(parse_request(connection->buffer), respond);
+      handler(parse_request(request.first), respond);
     } catch (const std::exception&) {
       respond([]() -> json { throw; });
     }
@@ -149,10 +166,21 @@ json send_operator_request(const std::filesystem::path& state_directory, json re
     }
     throw std::system_error(error.code(), "--state " + name + ": cannot reach the launcher");
   }
-  if (response.contains("input_error"))
-    throw InputError(response["input_error"].get<std::string>());
-  if (response.contains("error")) throw std::runtime_error(response["error"].get<std::string>());
-  return std::move(response["result"]);
+  return take_result(std::move(response));
+}
+
+void call_launcher(asio::io_context& io, Endpoint endpoint, std::vector<Key> run_keys, json request,
+                   Duration timeout, OperatorSocket::Responder respond) {
+  request["version"] = protocol_version;
+  call_host(io, endpoint, std::move(run_keys), encode_message(request), timeout,
+            [endpoint, respond = std::move(respond)](const HostCallResult& result) {
+              respond([&] {
+                if (result.response) return take_result(json::parse(*result.response));
+                throw std::runtime_error(fmt::format(
+                    "{} {}: {}", result.was_sent ? "the outcome is unknown at" : "cannot reach",
+                    to_string(endpoint), result.error));
+              });
+            });
 }
 
 }  // namespace skylease::runtime

@@ -1,5 +1,5 @@
 // The Unix socket through which commands reach the launcher of a state directory. A connection
-// carries one JSON request and its response.
+// carries one JSON request and its response. Other launchers send the same requests over TCP.
 #pragma once
 
 #include <filesystem>
@@ -7,9 +7,7 @@
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
 
-namespace asio {
-class io_context;
-}
+#include "runtime/hosts/host_calls.hpp"
 
 namespace skylease::runtime {
 
@@ -23,6 +21,8 @@ class OperatorSocket {
   OperatorSocket(asio::io_context& io, const std::filesystem::path& state_directory);
   ~OperatorSocket();
 
+  /// Queues a request of another launcher; see `HostCallServer::Handler`.
+  void add_request(std::string text, HostCallServer::ResponseSender send_response);
   bool has_requests() const;
   /// Answers the requests that have arrived. `handler` may run the event loop.
   void answer_requests(const Handler& handler);
@@ -35,5 +35,10 @@ class OperatorSocket {
 /// Returns the launcher's result. Throws InputError if no launcher runs or it rejects `request`.
 nlohmann::json send_operator_request(const std::filesystem::path& state_directory,
                                      nlohmann::json request);
+
+/// Sends `request` to another machine's launcher, with the arguments of `call_host`. `respond` gets
+/// its result or its exception, or a `std::runtime_error` if it does not answer.
+void call_launcher(asio::io_context& io, Endpoint endpoint, std::vector<Key> run_keys,
+                   nlohmann::json request, Duration timeout, OperatorSocket::Responder respond);
 
 }  // namespace skylease::runtime

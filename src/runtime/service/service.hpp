@@ -6,6 +6,7 @@
 #include "runtime/directories/state_directory.hpp"
 #include "runtime/launcher/launcher_base.hpp"
 #include "runtime/service/answer_gatherer.hpp"
+#include "runtime/service/host_router.hpp"
 #include "runtime/service/layout_exchange.hpp"
 #include "runtime/service/operator_socket.hpp"
 #include "runtime/system/memory_monitor.hpp"
@@ -185,6 +186,7 @@ class Service : private LauncherBase {
   StateDirectory& state_;
   SegmentStore segments_;
   OperatorSocket socket_;
+  HostRouter router_{io_, deployment_, setup_, socket_};
   MemoryMonitor memory_;
   LayoutExchange layout_{io_, clock_, deployment_, supervisor_, host_channel_.get()};
   bool is_stop_requested_ = false;

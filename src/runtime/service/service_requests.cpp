@@ -34,6 +34,7 @@ Json describe_membership(const Network& network, NodeAddress node, Time now) {
 }  // namespace
 
 void Service::accept_request(const Json& request, const Responder& respond) {
+  if (router_.try_route_request(request, respond)) return;
   static const std::set<std::string> diskless_commands = {
       "delete_replaced_disks", "describe", "drain",  "end_faults",
       "inject_fault",          "recover",  "retire", "stop"};
