@@ -1,16 +1,12 @@
-// Submits all minimums of a scenario, and those of added full areas, to one forecast or a few
-// shards. Each shard has a virtual clock that advances by its computing time. See
-// journal/one-forecast.md.
-#include <fmt/core.h>
+// Submits all minimums of a scenario, and those of added full areas, to one forecast. A virtual
+// clock advances by the forecast's wall time. See journal/one-forecast.md.
+#include <fmt/format.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
-#include <numeric>
 #include <queue>
-#include <set>
 
 #include "core/report.hpp"
-#include "forecast/borders.hpp"
 #include "forecast/cells.hpp"
 #include "scenario/scenario.hpp"
 #include "scenario/terms_schedule.hpp"
@@ -21,6 +17,8 @@ namespace {
 /// Two areas at this distance share no beam, and an area's reference includes all its competitors.
 constexpr double area_spacing_km = 1400;
 constexpr double area_radius_km = 60;
+/// An undecided request then gets `commit_timeout`.
+constexpr Duration request_timeout = 4s;
 
 struct Options {
   std::filesystem::path scenario_path;
@@ -30,7 +28,6 @@ struct Options {
   double area_start_s = 0;
   double duration_s = 60;
   double horizon_h = 24;
-  std::size_t shard_count = 1;
   bool is_reference = false;
 };
 
@@ -43,12 +40,18 @@ struct Request {
   bool operator<(const Request& other) const { return time > other.time; }
 };
 
-struct Result {
-  std::vector<Duration> delays;  ///< Of the first request of each of the scenario's users.
-  std::vector<Duration> area_delays;
+/// For the scenario's users or for those of the full areas.
+struct Answers {
+  std::vector<Duration> delays;     ///< Of each user's first request.
+  std::uint64_t timeout_count = 0;  ///< Of those requests.
   std::uint64_t admitted_count = 0;
-  std::vector<std::uint64_t> area_admitted_counts;
-  std::vector<Duration> cpu_times;  ///< By shard.
+};
+
+struct Result {
+  Answers scenario;
+  Answers areas;
+  std::vector<AdmissionLoad> admitted_loads;
+  Duration busy_time{};
 };
 
 std::vector<Request> list_requests(const World& world, const Network& network) {
@@ -99,105 +102,92 @@ void add_area_requests(const Options& options, std::span<const Vec3> centres,
   }
 }
 
-/// The forecast of consecutive regions. It also counts the admissions near them.
-class Shard {
- public:
-  Shard(const Network& network, const Tunables& tunables, const Options& options)
-      : forecast_(network, tunables, RegionId{}, {from_seconds(3600 * options.horizon_h)}),
-        counts_cpu_time_(!options.is_reference) {
-    while (!forecast_.is_window_complete()) forecast_.advance_epoch(0);
-  }
+ForecastHorizon get_horizon(const Options& options) {
+  return {from_seconds(3600 * options.horizon_h)};
+}
 
-  /// Runs `work` at `time` or as soon as the shard is idle, and returns its end.
-  Time run_work(Time time, const auto& work) {
-    // A worker that is behind does the periodic work once for all epochs that it has missed.
-    for (; epoch_ < get_epoch(std::max(time, clock_));) {
-      epoch_ = std::max(epoch_ + 1, get_epoch(clock_));
-      measure_work(get_epoch_start(epoch_), [&] { forecast_.advance_epoch(epoch_); });
-      if (clock_ >= time) break;
-    }
-    measure_work(time, [&] { work(forecast_, epoch_); });
-    return clock_;
-  }
-  Duration get_cpu_time() const { return std::chrono::round<Duration>(cpu_time_); }
-
- private:
-  void measure_work(Time time, const auto& work) {
-    const Duration previous_cpu_time = get_cpu_time();
-    const auto start = std::chrono::steady_clock::now();
-    work();
-    cpu_time_ += std::chrono::steady_clock::now() - start;
-    clock_ = std::max(clock_, time) + (counts_cpu_time_ ? get_cpu_time() - previous_cpu_time : 0us);
-  }
-
-  CapacityForecast forecast_;
-  bool counts_cpu_time_;
-  Time clock_{};
-  Epoch epoch_ = 0;
-  std::chrono::nanoseconds cpu_time_{};
-};
+Duration measure_time(const auto& work) {
+  const auto start = std::chrono::steady_clock::now();
+  work();
+  return std::chrono::round<Duration>(std::chrono::steady_clock::now() - start);
+}
 
 Result submit_requests(const Network& network, const Tunables& tunables, const Options& options,
                        std::vector<Request> requests) {
-  std::deque<Shard> shards;
-  for (std::size_t index = 0; index < options.shard_count; ++index)
-    shards.emplace_back(network, tunables, options);
-  const auto get_shard_index = [&](RegionId region) {
-    return to_index(region) * shards.size() / network.regions.size();
-  };
-  forecast::BeamReach reach(network);
-  std::map<TileId, std::set<std::size_t>> neighbours_by_tile;
-  const auto find_neighbours = [&](TileId tile) -> const std::set<std::size_t>& {
-    const auto [entry, inserted] = neighbours_by_tile.try_emplace(tile);
-    for (std::size_t index = 0; inserted && shards.size() > 1 && index < network.regions.size();
-         ++index) {
-      if (reach.is_near_region(tile, to_id<RegionId>(index)))
-        entry->second.insert(get_shard_index(to_id<RegionId>(index)));
-    }
-    entry->second.erase(get_shard_index(network.get_tile_region(tile)));
-    return entry->second;
-  };
-
-  Result result{.area_admitted_counts = std::vector<std::uint64_t>(options.area_count)};
+  CapacityForecast forecast(network, tunables, get_horizon(options));
+  forecast.advance_epoch(0);
+  Result result;
   Random random(2);
-  for (std::priority_queue queue(std::less<Request>(), std::move(requests)); !queue.empty();) {
-    Request request = queue.top();
-    queue.pop();
-    std::optional<AdmissionVerdict> verdict;
-    Time end{};
-    while (!verdict) {
-      end = shards[get_shard_index(network.get_tile_region(request.load.tile))].run_work(
-          request.time, [&](CapacityForecast& forecast, Epoch epoch) {
-            verdict = forecast.try_admit_request(request.load, epoch);
-          });
+  Time clock{};
+  Epoch epoch = 0;
+  std::priority_queue queue(std::less<Request>(), std::move(requests));
+  std::vector<Request> pending;
+  const auto record_answer = [&](Request request, const std::optional<AdmissionVerdict>& verdict) {
+    Answers& answers = request.area_index ? result.areas : result.scenario;
+    if (!request.is_repeat) {
+      answers.delays.push_back(clock - request.time);
+      answers.timeout_count += !verdict;
     }
-    if (!request.is_repeat)
-      (request.area_index ? result.area_delays : result.delays).push_back(end - request.time);
-    if (verdict->admitted) {
-      ++(request.area_index ? result.area_admitted_counts[*request.area_index]
-                            : result.admitted_count);
-      for (const std::size_t index : find_neighbours(request.load.tile)) {
-        shards[index].run_work(request.time, [&](CapacityForecast& forecast, Epoch) {
-          forecast.add_load(request.load);
-        });
-      }
-      continue;
+    if (verdict && verdict->admitted) {
+      ++answers.admitted_count;
+      return result.admitted_loads.push_back(request.load);
     }
     // As terminals do.
-    request.time = end + from_seconds(random.draw_uniform(5, 20));
+    request.time = clock + from_seconds(random.draw_uniform(5, 20));
     request.is_repeat = true;
     if (request.time < from_seconds(options.duration_s)) queue.push(request);
+  };
+  while (!queue.empty() || !pending.empty()) {
+    if (pending.empty())
+      clock = std::max(clock, std::min(queue.top().time, get_epoch_start(epoch + 1)));
+    for (; !queue.empty() && queue.top().time <= clock; queue.pop()) pending.push_back(queue.top());
+    std::vector<AdmissionLoad> loads(pending.size());
+    std::ranges::transform(pending, loads.begin(), &Request::load);
+    std::vector<std::optional<AdmissionVerdict>> verdicts;
+    const Duration time = measure_time([&] {
+      // A worker that is behind does the periodic work once for all epochs that it has missed.
+      if (std::exchange(epoch, get_epoch(clock)) != get_epoch(clock)) forecast.advance_epoch(epoch);
+      verdicts = forecast.admit_requests(loads, epoch);
+    });
+    result.busy_time += time;
+    if (!options.is_reference) clock += time;
+    std::size_t undecided_count = 0;
+    for (std::size_t index = 0; index < pending.size(); ++index) {
+      if (verdicts[index] || clock >= pending[index].time + request_timeout) {
+        record_answer(pending[index], verdicts[index]);
+      } else {
+        pending[undecided_count++] = pending[index];
+      }
+    }
+    pending.resize(undecided_count);
   }
-  for (const Shard& shard : shards) result.cpu_times.push_back(shard.get_cpu_time());
   return result;
 }
 
-void print_delays(std::string_view label, std::vector<Duration> delays) {
+void print_answers(std::string_view label, Answers answers) {
+  std::vector<Duration>& delays = answers.delays;
   if (delays.empty()) return;
   std::ranges::sort(delays);
-  fmt::print("{}: {} requests; answer median {:.3f} s, maximum {:.3f} s; {} over 5 s\n", label,
-             delays.size(), to_seconds(delays[delays.size() / 2]), to_seconds(delays.back()),
-             delays.end() - std::ranges::upper_bound(delays, Duration(5s)));
+  fmt::print(
+      "{}: {} users, {} admitted; first answer median {:.3f} s, maximum {:.3f} s, {} timeouts\n",
+      label, delays.size(), answers.admitted_count, to_seconds(delays[delays.size() / 2]),
+      to_seconds(delays.back()), answers.timeout_count);
+}
+
+/// Prints how long a new forecast of `admitted_loads` needs for a verdict on each of `loads`.
+void time_new_leader(const Network& network, const Tunables& tunables, const Options& options,
+                     std::span<const AdmissionLoad> admitted_loads,
+                     std::span<const AdmissionLoad> loads) {
+  std::vector<double> times_s;
+  for (const AdmissionLoad& load : loads) {
+    CapacityForecast forecast(network, tunables, get_horizon(options));
+    times_s.push_back(to_seconds(measure_time([&] {
+      for (const AdmissionLoad& admitted : admitted_loads) forecast.add_load(admitted);
+      while (!forecast.admit_requests({&load, 1}, 0).front()) {
+      }
+    })));
+  }
+  fmt::print("first verdict of a new forecast: {:.2f} s\n", fmt::join(times_s, " s, "));
 }
 
 void run_benchmark(const Options& options) {
@@ -218,25 +208,23 @@ void run_benchmark(const Options& options) {
                          area_spacing_km;
       });
       area_admitted_count += submit_requests(network, scenario.tunables, options, std::move(nearby))
-                                 .area_admitted_counts[index];
+                                 .areas.admitted_count;
     }
     return fmt::print("admitted in {} full areas: {}\n", centres.size(), area_admitted_count);
   }
+  // The last request is in a full area, if there is any.
+  const std::array probes = {requests.front().load, requests.back().load};
   rusage before{};
   ::getrusage(RUSAGE_SELF, &before);
   const Result result = submit_requests(network, scenario.tunables, options, std::move(requests));
   rusage after{};
   ::getrusage(RUSAGE_SELF, &after);
-  print_delays("scenario", result.delays);
-  print_delays("full areas", result.area_delays);
-  for (const std::uint64_t count : result.area_admitted_counts) area_admitted_count += count;
-  fmt::print("admitted of the scenario: {}\nadmitted in {} full areas: {}\n", result.admitted_count,
-             centres.size(), area_admitted_count);
-  fmt::print(
-      "CPU {:.1f} s, busiest shard {:.1f} s; peak memory {} MiB, {} MiB before the forecast\n",
-      to_seconds(std::reduce(result.cpu_times.begin(), result.cpu_times.end())),
-      to_seconds(std::ranges::max(result.cpu_times)), after.ru_maxrss / 1024,
-      before.ru_maxrss / 1024);
+  print_answers("scenario", result.scenario);
+  print_answers("full areas", result.areas);
+  fmt::print("busy {:.1f} s, CPU {} s; peak memory {} MiB, {} MiB before the forecast\n",
+             to_seconds(result.busy_time), after.ru_utime.tv_sec - before.ru_utime.tv_sec,
+             after.ru_maxrss / 1024, before.ru_maxrss / 1024);
+  time_new_leader(network, scenario.tunables, options, result.admitted_loads, probes);
 }
 
 }  // namespace
@@ -253,9 +241,8 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--area-start-s", options.area_start_s);
   app.add_option("--duration-s", options.duration_s, "Refused requests are repeated until then");
   app.add_option("--horizon-h", options.horizon_h);
-  app.add_option("--shards", options.shard_count)->check(CLI::PositiveNumber);
   app.add_flag("--reference", options.is_reference,
-               "Give each area a forecast of its own, as a region has, that takes no time");
+               "Give each area a forecast of its own that takes no time");
   CLI11_PARSE(app, argument_count, arguments);
   skylease::run_benchmark(options);
 } catch (const std::exception& error) {

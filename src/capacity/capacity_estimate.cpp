@@ -254,7 +254,7 @@ std::vector<Request> truncate_requests(std::vector<Request> requests, Time end) 
 class AdmissionReplay {
  public:
   AdmissionReplay(const Network& network, const Tunables& tunables, const ForecastHorizon& horizon)
-      : forecast_(network, tunables, RegionId{}, horizon) {
+      : forecast_(network, tunables, horizon) {
     while (!forecast_.is_window_complete()) forecast_.advance_epoch(epoch_);
   }
 

@@ -72,6 +72,8 @@ void charge_work(Work kind, std::size_t count) {
   charged_time += get_unit_cost(kind) * static_cast<std::int64_t>(count);
 }
 
+void charge_time(std::chrono::nanoseconds time) { charged_time += time; }
+
 std::chrono::nanoseconds get_charged_time() { return charged_time; }
 
 }  // namespace skylease

@@ -45,8 +45,10 @@ enum class Work : std::uint8_t {
 /// Adds the cost of `count` units to the calling thread. Call it in each loop whose length depends
 /// on the load. `count` must not depend on a cache that several nodes share.
 void charge_work(Work kind, std::size_t count = 1);
+/// Adds `time`, which can be negative. It moves a charge from one thread to another.
+void charge_time(std::chrono::nanoseconds time);
 
-/// Returns the cost of all work that the calling thread has charged. Only the simulator reads it.
+/// Returns the cost of all work that the calling thread has charged. Only the simulator uses it.
 std::chrono::nanoseconds get_charged_time();
 
 }  // namespace skylease

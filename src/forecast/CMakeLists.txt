@@ -1,1 +1,2 @@
-skylease_add_library(forecast skylease_radio skylease_topology)
+find_package(TBB REQUIRED)
+skylease_add_library(forecast skylease_radio skylease_topology TBB::tbb)

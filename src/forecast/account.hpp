@@ -2,12 +2,18 @@
 #pragma once
 
 #include <limits>
-#include <map>
 
 #include "forecast/demand.hpp"
 #include "forecast/window.hpp"
 
 namespace skylease::forecast {
+
+/// A tile whose minimums take this fraction of its capacity is *heavy*.
+inline constexpr double heavy_load_fraction = 0.02;
+
+/// Returns `required` and a chunk for later requests. Chunks shrink with the free capacity, so
+/// little quota is unused when the beams become full. Requests for `waiting_load` are known.
+double get_target_quota(double required, double limit, double waiting_load = 0);
 
 /// Loads are in reference units.
 struct Quota {
@@ -68,6 +74,9 @@ struct TileAccount {
   bool has_outlook() const {
     return get_quota(Constraint::minimums).survey_epoch != Quota{}.survey_epoch;
   }
+  bool is_heavy() const {
+    return get_required(Constraint::minimums) >= heavy_load_fraction * outlook.surviving_capacity;
+  }
   /// Returns the load to report to other regions, without the foreign load. Under each constraint,
   /// its clear-sky rates take the same share of the beams in `links` as the tile's own users.
   TileLoad get_own_load(const SnrHistogram& links) const;
@@ -75,19 +84,21 @@ struct TileAccount {
   double get_shortfall() const;
   /// Returns the held load beyond the demand and its largest chunk.
   double get_released_load(Constraint constraint) const;
-  /// Gives up unused quota. The ledgers regain it when they are rebuilt.
-  void trim_quotas(Epoch epoch);
+  /// Gives up unused quota. The ledgers regain it when they are rebuilt. Returns true if the
+  /// minimums had any.
+  bool trim_quotas(Epoch epoch);
 
   TileId tile{};
-  bool is_covered = false;  ///< By a satellite, at some instant of the window.
+  std::uint32_t index = 0;    ///< In the `AccountTable`.
+  bool counts_floors = true;  ///< Otherwise that constraint requires nothing.
+  bool awaits_scan = false;   ///< The last survey found room, but lacked local samples.
+  bool is_covered = false;    ///< By a satellite, at some instant of the window.
   bool had_own_load = false;
   Vec3 centre;
   Outlook outlook;  ///< Valid once the tile has been surveyed with a minimum.
   PerConstraint<Quota> quotas;
   TileDemand demand;
   MinimumCounts minimum_counts;
-  /// Until then, minimums that need a survey get no decision.
-  Epoch scan_deferral_end_epoch = std::numeric_limits<Epoch>::min();
   /// The forecast's count of unreserved loads when the tile's quota was last compared with them.
   std::uint64_t backlog_revision = 0;
   TightInstants tight_instants;
@@ -95,60 +106,7 @@ struct TileAccount {
   std::optional<SnrHistogram> limiting_links;
   Epoch tight_instants_epoch = std::numeric_limits<Epoch>::min();
   TightInstants later_instants;
-  std::uint32_t later_revision = 0;  ///< Of the `LaterOrbits` in which those were searched.
-};
-
-/// The slow path of admission. It keeps the links of the tile that it surveyed last.
-class TileSurveyor {
- public:
-  /// `is_derating` stands in for local samples: it charges minimums so much more that a tile's
-  /// tightest sample is as full as its tightest instant.
-  TileSurveyor(ForecastWindow& window, bool is_derating)
-      : window_(window), is_derating_(is_derating) {}
-
-  /// Updates the outlook, and the limit of each constraint under which the tile has demand.
-  /// Returns the work done, in links.
-  std::size_t survey_tile(TileAccount& account, Epoch epoch);
-  /// The same, but it finds `outlook.tightest` exactly, however small the tile's minimums are.
-  void survey_tightest_instant(TileAccount& account, Epoch epoch);
-  /// Raises the quotas of the surveyed tile to its demand, whether or not that fits. A verified
-  /// quota also gets a chunk of the remaining capacity for later requests.
-  void grow_quotas(TileAccount& account);
-  /// Call when the window's samples have changed.
-  void clear_link_cache() { link_cache_.clear(); }
-
- private:
-  using SampleLinks = std::vector<std::vector<TileLink>>;
-
-  /// Of the first tile of a sector that was surveyed under a dense sky.
-  struct SectorInstants {
-    TightInstants first;
-    TightInstants later;
-  };
-
-  void find_links(const TileAccount& account, std::size_t sample_count);
-  std::size_t survey_minimums(TileAccount& account, Epoch epoch, bool needs_own_search);
-  std::size_t survey_floors(TileAccount& account, Epoch epoch);
-  std::size_t refresh_tight_instants(TileAccount& account, Epoch epoch);
-  std::size_t refresh_later_instants(TileAccount& account);
-  void discard_outdated_instants();
-  /// Returns null unless the sky of `account` is dense in the first orbit and in the later ones.
-  const SectorInstants* find_sector_instants(const TileAccount& account, Epoch epoch,
-                                             std::size_t& work);
-  /// Returns the tight instants of the later orbits at the centre of the group of `tile`.
-  const TightInstants& find_group_instants(TileId tile, std::size_t& work);
-  std::size_t get_search_work(const TightInstants& instants) const;
-  double find_free_capacity(Constraint constraint, const Quota& quota) const;
-
-  ForecastWindow& window_;
-  bool is_derating_;
-  std::span<const std::vector<TileLink>> sample_links_;  ///< In one of the next two members.
-  SampleLinks uncached_links_;
-  /// Contended tiles are surveyed often, and at many local samples or satellites.
-  std::map<TileId, SampleLinks> link_cache_;
-  std::map<std::uint32_t, TightInstants> instants_by_group_;
-  std::map<std::uint32_t, SectorInstants> instants_by_sector_;
-  std::uint32_t shared_revision_ = 0;  ///< Of the `LaterOrbits` in which those were searched.
+  std::uint32_t later_revision = 0;  ///< Of the later orbits in which those were searched.
 };
 
 }  // namespace skylease::forecast

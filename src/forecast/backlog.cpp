@@ -1,6 +1,7 @@
 #include "forecast/backlog.hpp"
 
 #include <algorithm>
+#include <functional>
 
 namespace skylease::forecast {
 
@@ -21,6 +22,13 @@ void Backlog::update_entry(const Entry& entry) {
     entries_.pop_back();
     index.reset();
   }
+}
+
+std::vector<std::uint32_t> Backlog::get_next_accounts(std::size_t max_count) const {
+  std::vector<std::uint32_t> indexes(std::min(max_count, entries_.size()));
+  std::transform(entries_.rbegin(), entries_.rbegin() + std::ssize(indexes), indexes.begin(),
+                 std::mem_fn(&Entry::account_index));
+  return indexes;
 }
 
 std::vector<std::uint32_t> Backlog::find_competitors(const BeamReach& reach,

@@ -21,7 +21,7 @@ class Backlog {
   void update_entry(const Entry& entry);
 
   bool is_empty() const { return entries_.empty(); }
-  std::uint32_t get_next_account() const { return entries_.back().account_index; }
+  std::vector<std::uint32_t> get_next_accounts(std::size_t max_count) const;
 
   /// Considers the other accounts that can share a beam with `centre`. If their shortfalls sum to
   /// more than `tolerance`, returns the largest, in descending order, until half of it remains.

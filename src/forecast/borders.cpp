@@ -11,7 +11,7 @@ namespace {
 constexpr std::uint32_t tiles_per_block = 16;
 constexpr double max_sample_distance_km = 6 * max_tile_radius_km;
 
-double get_max_beam_diameter_km(const Network& network) {
+double compute_max_beam_diameter_km(const Network& network) {
   double altitude_km = 0;
   for (const Satellite& satellite : network.satellites) {
     altitude_km = std::max(altitude_km, get_mean_altitude_km(satellite.orbit));
@@ -27,7 +27,7 @@ double get_max_beam_diameter_km(const Network& network) {
 BeamReach::BeamReach(const Network& network) : network_(network) { handle_network_change(); }
 
 void BeamReach::handle_network_change() {
-  max_beam_diameter_km_ = get_max_beam_diameter_km(network_);
+  max_beam_diameter_km_ = compute_max_beam_diameter_km(network_);
   min_dot_product_ = get_min_dot_product(max_beam_diameter_km_);
   max_shared_distance_km_ = max_beam_diameter_km_;
   for (const GroundCell& cell : network_.cells)

@@ -17,6 +17,7 @@ class BeamReach {
   /// An upper bound of the mean over the globe.
   double get_mean_satellites_in_view() const;
 
+  double get_max_beam_diameter_km() const { return max_beam_diameter_km_; }
   bool can_share_beam(const Vec3& first, const Vec3& second) const {
     return dot(first, second) >= min_dot_product_;
   }

@@ -71,7 +71,7 @@ struct LinkOutlook {
 /// Deterministic and not thread-safe; `network` must outlive it.
 class CapacityForecast {
  public:
-  /// Forecasts the minimums of all regions.
+  /// Forecasts the minimums of all regions, and no best effort. Its calls use several threads.
   CapacityForecast(const Network& network, const Tunables& tunables,
                    const ForecastHorizon& horizon);
   /// Forecasts the loads of one region.
@@ -98,6 +98,9 @@ class CapacityForecast {
   void add_load(const AdmissionLoad& load);
   /// `load` equals one that was added.
   void remove_load(const AdmissionLoad& load);
+  /// Returns how many more best-effort users like `load` fit in its tile and cell, by the last
+  /// survey, or infinity if there was none. Takes constant time.
+  double count_spare_users(const AdmissionLoad& load);
   /// Returns the fewest satellites that cover `tile` at any instant of the horizon. Requires an
   /// earlier verdict for a minimum in `tile`.
   std::size_t get_min_satellite_count(TileId tile);

@@ -30,6 +30,11 @@ struct CellDemand {
 struct CellBudget {
   /// True if the cell can carry all its minimums and, for best-effort `terms`, all other users.
   bool fits_demand(const ServiceTerms& terms) const;
+  /// Returns the units that its users of all regions leave free; negative if it is overloaded.
+  double get_spare_units() const {
+    return units_per_beam - demand.units.minimum - demand.units.best_effort -
+           foreign_units.minimum - foreign_units.best_effort;
+  }
   /// Returns the share of its minimums that the cell cannot carry.
   double get_excess_share() const;
   /// True if the cell can carry its own minimums and those of any one failed cell.

@@ -16,11 +16,10 @@ struct NetworkForecast {
   std::vector<LinkOutlook> outlooks;  ///< Parallel to the minimums.
 };
 
-NetworkForecast forecast_minimums(Network network, const Tunables& tunables,
+NetworkForecast forecast_minimums(const Network& network, const Tunables& tunables,
                                   std::span<const AdmittedMinimum> minimums, Epoch epoch) {
-  network.region_runs = {RegionRun{}};
   const ForecastHorizon horizon{.end = get_epoch_start(epoch) + default_horizon_length};
-  CapacityForecast forecast(network, tunables, RegionId{}, horizon);
+  CapacityForecast forecast(network, tunables, horizon);
   CellLocator cells(network, horizon);
   cells.set_epoch(epoch);
   std::vector<AdmissionLoad> loads;

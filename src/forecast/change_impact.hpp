@@ -22,7 +22,7 @@ struct ChangeImpact {
 };
 
 /// Forecasts `minimums`, of all regions, in both networks for 24 hours from `epoch`, in which
-/// the change is in force. Returns what is worse in `after`. It uses two threads.
+/// the change is in force. Returns what is worse in `after`. It uses several threads.
 ChangeImpact assess_network_change(const Network& before, const Network& after,
                                    const Tunables& tunables,
                                    std::span<const AdmittedMinimum> minimums, Epoch epoch);

@@ -21,6 +21,9 @@ constexpr Epoch fine_step_epochs = 8;
 constexpr std::size_t max_short_period_count = 1000;
 constexpr int sharing_iteration_count = 4;
 
+/// Several beam diameters, so that the neighbours of a tile's neighbours are included.
+constexpr double max_sample_radius_km = 2500;
+
 constexpr std::size_t max_screening_cluster_count = 4;
 /// In-line events last for whole intervals, so this step misses none.
 constexpr Epoch screening_step_epochs = avoidance_interval_epochs;
@@ -28,26 +31,39 @@ constexpr std::size_t screened_instant_count = 400;
 /// The periods of the later orbits with the fewest satellites that skip the screening.
 constexpr std::size_t max_later_period_count = 400;
 
-/// Joins the overlapping passes of each satellite.
-PassTable merge_passes(std::vector<Pass> passes) {
-  std::ranges::sort(passes, {},
-                    [](const Pass& pass) { return std::pair(pass.satellite, pass.rise_epoch); });
-  std::vector<Pass> merged;
-  for (const Pass& pass : passes) {
-    if (merged.empty() || merged.back().satellite != pass.satellite ||
-        merged.back().set_epoch < pass.rise_epoch) {
-      merged.push_back(pass);
+/// Joins the overlapping passes of each satellite, in any number of lists.
+class PassUnion {
+ public:
+  void add_passes(std::span<const Pass> passes) {
+    for (const Pass& pass : passes) {
+      std::vector<Pass>& joined = passes_by_satellite_[pass.satellite];
+      const auto next = std::ranges::lower_bound(joined, pass.rise_epoch, {}, &Pass::set_epoch);
+      if (next == joined.end() || pass.set_epoch < next->rise_epoch) {
+        joined.insert(next, pass);
+        continue;
+      }
+      const auto end = std::ranges::upper_bound(joined, pass.set_epoch, {}, &Pass::rise_epoch);
+      next->rise_epoch = std::min(next->rise_epoch, pass.rise_epoch);
+      next->set_epoch = std::max(std::prev(end)->set_epoch, pass.set_epoch);
+      joined.erase(next + 1, end);
     }
-    merged.back().set_epoch = std::max(merged.back().set_epoch, pass.set_epoch);
   }
-  return PassTable(std::move(merged));
-}
+
+  PassTable make_table() const {
+    std::vector<Pass> passes;
+    for (const auto& [satellite, joined] : passes_by_satellite_)
+      passes.insert(passes.end(), joined.begin(), joined.end());
+    return PassTable(std::move(passes));
+  }
+
+ private:
+  boost::unordered_flat_map<AccessNodeId, std::vector<Pass>> passes_by_satellite_;
+};
 
 }  // namespace
 
 ContentionScan::ContentionScan(const Network& network, ForecastWindow& window,
-                               const std::deque<TileAccount>& accounts, const Vec3& centre,
-                               Epoch epoch)
+                               AccountTable& accounts, const Vec3& centre, Epoch epoch)
     : network_(network),
       window_(window),
       accounts_(accounts),
@@ -74,10 +90,8 @@ ContentionScan::ContentionScan(const Network& network, ForecastWindow& window,
 ScreeningCache::Key ContentionScan::make_screening_key() const {
   ScreeningCache::Key key{get_tile(centre_), window_.get_later_orbits().get_revision()};
   double total_load = 0;
-  for (const TileAccount& account : accounts_) {
-    if (competes_with_area(centre_, account.centre))
-      total_load += key.load_shares[account.tile] = account.get_required(Constraint::minimums);
-  }
+  for (const TileAccount* account : accounts_.find_accounts_within(centre_, competitor_radius_km))
+    total_load += key.load_shares[account->tile] = account->get_required(Constraint::minimums);
   std::erase_if(key.load_shares, [](const auto& entry) { return entry.second == 0; });
   for (auto& [tile, load] : key.load_shares) load /= total_load;
   return key;
@@ -88,12 +102,10 @@ void ContentionScan::start_screening() {
        instant -= screening_step_epochs)
     pending_epochs_.push_back(instant);
   clusters_ = make_clusters(max_screening_cluster_count);
-  std::vector<Pass> passes;
-  for (const Cluster& cluster : clusters_) {
-    const PassSchedule schedule = window_.get_later_orbits().find_passes(cluster.account->centre);
-    std::ranges::copy(schedule.passes.get_passes(), std::back_inserter(passes));
-  }
-  passes_ = merge_passes(std::move(passes));
+  PassUnion passes;
+  for (const Cluster& cluster : clusters_)
+    passes.add_passes(window_.get_later_orbits().list_passes(cluster.account->centre));
+  passes_ = passes.make_table();
 }
 
 void ContentionScan::start_grid(std::vector<Epoch> screened_epochs) {
@@ -106,30 +118,35 @@ void ContentionScan::start_grid(std::vector<Epoch> screened_epochs) {
   std::erase_if(pending_epochs_, [&](Epoch epoch) { return epoch <= grid_end_epoch_; });
   for (Epoch instant = grid_end_epoch_; instant >= start_epoch_; instant -= coarse_step_epochs)
     pending_epochs_.push_back(instant);
-  std::vector<Pass> passes;
+  PassUnion passes;
   const auto add_schedule = [&](const PassSchedule& schedule, std::size_t max_period_count,
                                 Epoch max_period_epochs) {
-    std::ranges::copy(schedule.passes.get_passes(), std::back_inserter(passes));
+    passes.add_passes(schedule.passes.get_passes());
     // Each instant must stand for one step of a grid if a share of the time is ignored.
     if (window_.get_horizon().ignored_time_share > 0) return;
     // A grid can miss a short period between one satellite's set and another's rise.
     std::size_t remaining_count = max_period_count / clusters_.size();
     for (const Period& period : schedule.periods) {
-      if (period.is_local_minimum && remaining_count > 0 &&
-          period.end_epoch - period.start_epoch < max_period_epochs) {
+      if (remaining_count == 0) break;
+      if (period.is_local_minimum && period.end_epoch - period.start_epoch < max_period_epochs) {
         --remaining_count;
         pending_epochs_.push_back((period.start_epoch + period.end_epoch) / 2);
       }
     }
   };
-  for (const Cluster& cluster : clusters_) {
-    const Vec3& position = cluster.account->centre;
-    add_schedule(window_.find_passes(position, start_epoch_), max_short_period_count,
-                 2 * coarse_step_epochs);
-    add_schedule(window_.get_later_orbits().find_passes(position), max_later_period_count,
-                 Lifetime::unbounded);
+  std::vector<std::optional<std::pair<PassSchedule, PassSchedule>>> schedules(clusters_.size());
+  window_.get_workers().run_tasks(
+      clusters_.size(), network_.satellites.size(), [&](std::size_t index) {
+        const Vec3& position = clusters_[index].account->centre;
+        schedules[index].emplace(window_.find_passes(position, start_epoch_),
+                                 window_.get_later_orbits().find_passes(position));
+      });
+  for (const auto& pair : schedules) {
+    add_schedule(pair->first, max_short_period_count, 2 * coarse_step_epochs);
+    add_schedule(pair->second, max_later_period_count, Lifetime::unbounded);
   }
-  passes_ = merge_passes(std::move(passes));
+  std::ranges::sort(pending_epochs_, std::greater());
+  passes_ = passes.make_table();
 }
 
 /// Each step promotes the tile whose load is displaced most.
@@ -143,10 +160,9 @@ std::vector<ContentionScan::Cluster> ContentionScan::make_clusters(std::size_t m
     std::size_t cluster_index = 0;
   };
   std::vector<Member> members;
-  for (const TileAccount& account : accounts_) {
-    if (!competes_with_area(centre_, account.centre)) continue;
-    const double load = account.get_required(Constraint::minimums);
-    if (load > 0 && account.outlook.surviving_capacity > 0) members.push_back({&account, load});
+  for (const TileAccount* account : accounts_.find_accounts_within(centre_, competitor_radius_km)) {
+    const double load = account->get_required(Constraint::minimums);
+    if (load > 0 && account->outlook.surviving_capacity > 0) members.push_back({account, load});
   }
   std::vector<Cluster> clusters;
   auto promoted = std::ranges::min_element(members, {}, [&](const Member& member) {
@@ -167,44 +183,90 @@ std::vector<ContentionScan::Cluster> ContentionScan::make_clusters(std::size_t m
     promoted = std::ranges::max_element(members, {}, &Member::get_displacement);
   }
   for (const Member& member : members) clusters[member.cluster_index].load += member.load;
+  for (Cluster& cluster : clusters) {
+    cluster.counts_in_line_events =
+        is_in_area(centre_, cluster.account->centre) || cluster.account->is_heavy();
+  }
   return clusters;
 }
 
-std::size_t ContentionScan::scan_next_instant() {
-  const Epoch epoch = pending_epochs_.back();
-  pending_epochs_.pop_back();
-  const LocalSky sky(network_, epoch, passes_.find_nearby_satellites(epoch, epoch));
-  std::size_t work = clusters_.size() + frame_work * sky.get_satellite_count();
-  for (Cluster& cluster : clusters_) {
-    cluster.links.clear();
-    sky.append_links(cluster.account->centre, cluster.links);
-    work += cluster.links.size();
-    if (!cluster.links.empty()) cluster.capacity_ratios.emplace_back(0, epoch);
-    cluster.weight = static_cast<float>(cluster.load);
+std::size_t ContentionScan::scan_instants(std::size_t max_work) {
+  const std::size_t instant_work = median_satellite_count_ * (clusters_.size() + 2 * frame_work);
+  const auto epochs = std::span(pending_epochs_)
+                          .last(std::min(pending_epochs_.size(), 1 + max_work / instant_work));
+  // Consecutive instants of one interval share their penalties.
+  std::vector<std::size_t> offsets = {0};
+  for (std::size_t index = 1; index <= epochs.size(); ++index) {
+    if (index == epochs.size() ||
+        get_interval_start(epochs[index]) != get_interval_start(epochs[index - 1]))
+      offsets.push_back(index);
   }
-  for (int iteration = 0; iteration < sharing_iteration_count; ++iteration)
-    share_beams(sky.get_satellite_count());
+  std::vector<float> ratios(epochs.size() * clusters_.size());
+  window_.get_workers().run_tasks(
+      offsets.size() - 1, penalty_work_factor * instant_work, [&](std::size_t index) {
+        scan_interval(epochs.subspan(offsets[index], offsets[index + 1] - offsets[index]),
+                      std::span(ratios).subspan(offsets[index] * clusters_.size()));
+      });
+  auto ratio = ratios.begin();
+  for (const Epoch epoch : epochs) {
+    for (Cluster& cluster : clusters_) {
+      if (*ratio >= 0) cluster.capacity_ratios.emplace_back(*ratio, epoch);
+      ++ratio;
+    }
+  }
+  const std::size_t work = epochs.size() * instant_work;
+  pending_epochs_.resize(pending_epochs_.size() - epochs.size());
   if (pending_epochs_.empty()) finish_round();
   return work;
 }
 
-/// Divides each beam in proportion to the clusters' weights, and raises the weights of the clusters
-/// that get the least for their load.
-void ContentionScan::share_beams(std::size_t satellite_count) {
-  std::vector<float> beam_weights(satellite_count * beams_per_satellite);
-  for (const Cluster& cluster : clusters_) {
-    for (const TileLink& link : cluster.links) beam_weights[link.beam_index] += cluster.weight;
+void ContentionScan::scan_interval(std::span<const Epoch> epochs,
+                                   std::span<float> capacity_ratios) const {
+  const auto [first_epoch, last_epoch] = std::ranges::minmax(epochs);
+  LocalSky sky(network_, epochs.front(), passes_.find_nearby_satellites(first_epoch, last_epoch));
+  std::vector<Penalties> penalties(clusters_.size());
+  std::ranges::transform(clusters_, penalties.begin(), [&](const Cluster& cluster) {
+    return sky.compute_penalties(cluster.account->centre, cluster.counts_in_line_events);
+  });
+  for (std::size_t epoch_index = 0; epoch_index < epochs.size(); ++epoch_index) {
+    if (epoch_index > 0) sky.set_epoch(epochs[epoch_index]);
+    LinkLists links;
+    for (std::size_t index = 0; index < clusters_.size(); ++index) {
+      links.add_list([&](std::vector<TileLink>& list) {
+        sky.append_links(clusters_[index].account->centre, penalties[index], list,
+                         &window_.get_footprint_table());
+      });
+    }
+    share_beams(links, sky.get_satellite_count(),
+                capacity_ratios.subspan(epoch_index * clusters_.size(), clusters_.size()));
   }
-  for (Cluster& cluster : clusters_) {
-    if (cluster.links.empty()) continue;
-    const double capacity =
-        sum_capacity(cluster.links, cluster.account->get_quota(Constraint::minimums).efficiency,
-                     Constraint::minimums, [&](const TileLink& link) {
-                       return units_per_beam * cluster.weight / beam_weights[link.beam_index];
-                     });
-    const auto capacity_ratio = static_cast<float>(capacity / cluster.load);
-    cluster.capacity_ratios.back().first = capacity_ratio;
-    cluster.weight /= capacity_ratio;
+}
+
+/// Repeatedly divides each beam in proportion to the clusters' weights, and raises the weights of
+/// the clusters that get the least for their load.
+void ContentionScan::share_beams(const LinkLists& links, std::size_t satellite_count,
+                                 std::span<float> capacity_ratios) const {
+  std::vector<float> weights(clusters_.size());
+  std::ranges::transform(clusters_, weights.begin(), &Cluster::load);
+  std::ranges::fill(capacity_ratios, -1.0F);
+  std::vector<float> beam_weights;
+  for (int iteration = 0; iteration < sharing_iteration_count; ++iteration) {
+    beam_weights.assign(satellite_count * beams_per_satellite, 0);
+    for (std::size_t index = 0; index < clusters_.size(); ++index) {
+      for (const TileLink& link : links.get_list(index))
+        beam_weights[link.beam_index] += weights[index];
+    }
+    for (std::size_t index = 0; index < clusters_.size(); ++index) {
+      if (links.get_list(index).empty()) continue;
+      const Cluster& cluster = clusters_[index];
+      const double capacity = sum_capacity(
+          links.get_list(index), cluster.account->get_quota(Constraint::minimums).efficiency,
+          Constraint::minimums, [&](const TileLink& link) {
+            return units_per_beam * weights[index] / beam_weights[link.beam_index];
+          });
+      capacity_ratios[index] = static_cast<float>(capacity / cluster.load);
+      weights[index] /= capacity_ratios[index];
+    }
   }
 }
 
@@ -278,11 +340,11 @@ std::vector<Epoch> ContentionScan::select_tightest_epochs(std::size_t max_count)
   return epochs;
 }
 
-std::optional<Epoch> ContentionScan::take_instant() {
-  if (selected_epochs_.empty()) return std::nullopt;
-  const Epoch epoch = selected_epochs_.back();
-  selected_epochs_.pop_back();
-  return epoch;
+LocalArea ContentionScan::make_area(const BeamReach& reach) const {
+  const double radius_km = std::clamp(scanned_area_radius_km + reach.get_max_beam_diameter_km(),
+                                      competitor_radius_km, max_sample_radius_km);
+  return {network_,         window_.get_footprint_table(), centre_, radius_km,
+          selected_epochs_, window_.get_workers()};
 }
 
 }  // namespace skylease::forecast

@@ -2,47 +2,35 @@
 // some instant in between. Such instants need ledgers of their own.
 #pragma once
 
-#include "forecast/account.hpp"
+#include "forecast/account_table.hpp"
+#include "forecast/borders.hpp"
 
 namespace skylease::forecast {
-
-/// A scan finds the tightest instants of all tiles within this distance of its centre.
-inline constexpr double scanned_area_radius_km = 600;
-/// Includes the tiles that share most beams with the edge of that area.
-inline constexpr double competitor_radius_km = 2 * scanned_area_radius_km;
-
-inline bool is_in_area(const Vec3& centre, const Vec3& position) {
-  return get_length(position - centre) <= scanned_area_radius_km;
-}
-
-inline bool competes_with_area(const Vec3& centre, const Vec3& position) {
-  return get_length(position - centre) <= competitor_radius_km;
-}
 
 /// A resumable search of the horizon for the instants at which an area's minimums fit worst. It
 /// screens the later orbits with few clusters, evaluates the tightest of those instants and a grid
 /// over the first orbit with all clusters, and then refines the result.
 class ContentionScan {
  public:
-  ContentionScan(const Network& network, ForecastWindow& window,
-                 const std::deque<TileAccount>& accounts, const Vec3& centre, Epoch epoch);
+  ContentionScan(const Network& network, ForecastWindow& window, AccountTable& accounts,
+                 const Vec3& centre, Epoch epoch);
 
   const Vec3& get_centre() const { return centre_; }
   bool is_finished() const { return pending_epochs_.empty(); }
-  /// Evaluates one instant and returns the work done, in links. Requires an unfinished scan.
-  std::size_t scan_next_instant();
-  /// Removes and returns one result of a finished scan.
-  std::optional<Epoch> take_instant();
+  /// Evaluates instants for about `max_work` links, and returns the work done. Requires an
+  /// unfinished scan.
+  std::size_t scan_instants(std::size_t max_work);
+  /// Returns the samples of a finished scan, with empty ledgers.
+  LocalArea make_area(const BeamReach& reach) const;
 
  private:
   /// A tile that stands for itself and for the loaded tiles that are nearest to it.
   struct Cluster {
     const TileAccount* account = nullptr;
     double load = 0;
+    bool counts_in_line_events = false;
     /// For each scanned instant, the cluster's share of its beams' capacity over its load.
     std::vector<std::pair<float, Epoch>> capacity_ratios;
-    std::vector<TileLink> links;  ///< At the instant being scanned.
-    float weight = 0;
   };
 
   enum class Round : std::uint8_t { screening, grid, refinement };
@@ -51,7 +39,11 @@ class ContentionScan {
   ScreeningCache::Key make_screening_key() const;
   void start_screening();
   void start_grid(std::vector<Epoch> screened_epochs);
-  void share_beams(std::size_t satellite_count);
+  /// Writes one ratio per cluster for each of `epochs`, which are in one avoidance interval. It is
+  /// negative without coverage.
+  void scan_interval(std::span<const Epoch> epochs, std::span<float> capacity_ratios) const;
+  void share_beams(const LinkLists& links, std::size_t satellite_count,
+                   std::span<float> capacity_ratios) const;
   /// Removes the tightest instants that the horizon ignores.
   void remove_ignored_instants();
   std::vector<Epoch> select_tightest_epochs(std::size_t max_count);
@@ -59,7 +51,7 @@ class ContentionScan {
 
   const Network& network_;
   ForecastWindow& window_;
-  const std::deque<TileAccount>& accounts_;
+  AccountTable& accounts_;
   Vec3 centre_;
   Epoch start_epoch_;
   Epoch grid_end_epoch_;

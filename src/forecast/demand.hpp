@@ -9,6 +9,8 @@ namespace skylease::forecast {
 
 /// What a tile needs from satellites, in reference units.
 struct SatelliteLoad {
+  bool has_minimums() const { return minimum + cell_backup > 0; }
+
   double minimum = 0;
   double best_effort = 0;
   double dedicated_copies = 0;

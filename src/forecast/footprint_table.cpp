@@ -2,20 +2,32 @@
 
 namespace skylease::forecast {
 
-FootprintTable::Entry FootprintTable::add_entry(const SatelliteFrame& frame, int band, int row,
-                                                int column) {
+void FootprintTable::add_band(const SatelliteFrame& frame) {
+  grids_.resize(std::max<std::size_t>(grids_.size(), get_band(frame) + 1));
+  std::vector<Entry>& grid = grids_[get_band(frame)];
   const auto get_offset_km = [](const Vec3& axis, int cell) {
     return axis * (((cell + 0.5) * cell_size - 1) / dot(axis, axis));
   };
-  const Vec3 offset_km =
-      get_offset_km(frame.along_axis, row) + get_offset_km(frame.across_axis, column);
-  const double height_km =
-      std::sqrt(std::max(0.0, earth_radius_km * earth_radius_km - dot(offset_km, offset_km)));
-  const auto [beam, snr_db] =
-      find_primary_beam(frame, offset_km + frame.position * (height_km / frame.radius_km));
-  grids_.resize(std::max<std::size_t>(grids_.size(), band + 1));
-  grids_[band].resize(std::size_t{grid_size} * grid_size);
-  return grids_[band][row * grid_size + column] = {beam, get_snr_bin(snr_db)};
+  for (int index = 0; index < grid_size * grid_size; ++index) {
+    const Vec3 offset_km = get_offset_km(frame.along_axis, index / grid_size) +
+                           get_offset_km(frame.across_axis, index % grid_size);
+    const double height_km =
+        std::sqrt(std::max(0.0, earth_radius_km * earth_radius_km - dot(offset_km, offset_km)));
+    const auto [beam, snr_db] =
+        find_primary_beam(frame, offset_km + frame.position * (height_km / frame.radius_km));
+    const double fraction = (snr_db - get_bin_snr_db(get_snr_bin(snr_db))) * bins_per_db;
+    grid.push_back(
+        {.beam = beam,
+         .snr_bin = get_snr_bin(snr_db),
+         .snr_fraction = static_cast<std::uint8_t>(std::clamp(256 * fraction, 0.0, 255.0))});
+  }
+  for (int row = 1; row + 1 < grid_size; ++row) {
+    for (int index = row * grid_size + 1; index + 1 < (row + 1) * grid_size; ++index) {
+      grid[index].is_interior = std::ranges::all_of(
+          std::array{-grid_size - 1, -grid_size + 1, grid_size - 1, grid_size + 1},
+          [&](int offset) { return grid[index + offset].beam == grid[index].beam; });
+    }
+  }
 }
 
 }  // namespace skylease::forecast

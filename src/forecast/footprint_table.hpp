@@ -1,10 +1,10 @@
-// A memoized `find_primary_beam`, whose logarithm and square roots would dominate a survey.
+// A table of `find_primary_beam`, whose logarithm and square roots would dominate a survey.
 #pragma once
 
 #include <vector>
 
+#include "forecast/float_geometry.hpp"
 #include "forecast/units.hpp"
-#include "topology/beams.hpp"
 
 namespace skylease::forecast {
 
@@ -12,24 +12,45 @@ namespace skylease::forecast {
 class FootprintTable {
  public:
   struct Entry {
-    BeamIndex beam = beams_per_satellite;  ///< The default marks an entry as not yet computed.
+    BeamIndex beam = 0;
     SnrBin snr_bin = 0;
+    bool is_interior = false;       ///< The adjacent grid cells have the same beam.
+    std::uint8_t snr_fraction = 0;  ///< Above the bin, in 256ths of a bin.
   };
 
+  /// What a lookup needs of a `SatelliteFrame`, in one cache line.
+  struct alignas(64) Frame {
+    explicit Frame(const SatelliteFrame& frame)
+        : footprint(frame),
+          along_axis(to_floats(frame.along_axis * (1 / cell_size))),
+          across_axis(to_floats(frame.across_axis * (1 / cell_size))),
+          band(get_band(frame)) {}
+
+    FloatFootprint footprint;
+    FloatPoint along_axis;  ///< In grid cells, like the next.
+    FloatPoint across_axis;
+    int band = 0;
+  };
+
+  bool has_band(int band) const { return band < std::ssize(grids_) && !grids_[band].empty(); }
+  /// Computes the grid for the band of `frame`, which the table lacks.
+  void add_band(const SatelliteFrame& frame);
+
   /// Returns the values at the middle of the grid cell of `point`, which is above the mask. The SNR
-  /// is within about 0.2 dB, and the beam covers `point` because beams overlap.
-  Entry find_entry(const SatelliteFrame& frame, const Vec3& point) {
-    const auto get_cell = [&](const Vec3& axis) {
-      return std::clamp(static_cast<int>((dot(axis, point) + 1) / cell_size), 0, grid_size - 1);
+  /// is within about 0.2 dB, and the beam covers `point` because beams overlap. Requires the band.
+  Entry get_entry(const Frame& frame, const FloatPoint& point) const {
+    const auto get_cell = [&](const FloatPoint& axis) {
+      return std::clamp(static_cast<int>(dot_floats(axis, point) + grid_size / 2.0F), 0,
+                        grid_size - 1);
     };
-    const int row = get_cell(frame.along_axis);
-    const int column = get_cell(frame.across_axis);
-    const int band = static_cast<int>(frame.radius_km / band_height_km);
-    if (band < std::ssize(grids_) && !grids_[band].empty()) {
-      const Entry entry = grids_[band][row * grid_size + column];
-      if (entry.beam != Entry{}.beam) return entry;
-    }
-    return add_entry(frame, band, row, column);
+    return grids_[frame.band][get_cell(frame.along_axis) * grid_size + get_cell(frame.across_axis)];
+  }
+  /// Returns the exact beam, and an SNR like that of `get_entry`. It needs no band.
+  BeamSignal estimate_primary_beam(const SatelliteFrame& frame, const Vec3& point) const {
+    const Entry entry =
+        has_band(get_band(frame)) ? get_entry(Frame(frame), to_floats(point)) : Entry{};
+    if (!entry.is_interior) return find_primary_beam(frame, point);
+    return {entry.beam, get_bin_snr_db(entry.snr_bin) + entry.snr_fraction / (256.0 * bins_per_db)};
   }
 
  private:
@@ -37,7 +58,9 @@ class FootprintTable {
   static constexpr double cell_size = 2.0 / grid_size;  ///< In footprint coordinates.
   static constexpr double band_height_km = 64;
 
-  Entry add_entry(const SatelliteFrame& frame, int band, int row, int column);
+  static int get_band(const SatelliteFrame& frame) {
+    return static_cast<int>(frame.radius_km / band_height_km);
+  }
 
   std::vector<std::vector<Entry>> grids_;
 };

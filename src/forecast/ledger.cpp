@@ -1,57 +1,12 @@
 #include "forecast/ledger.hpp"
 
+#include "forecast/water_filling.hpp"
+
 namespace skylease::forecast {
 namespace {
 
 /// Water-filling is worth its cost once a beam is reserved above this fraction.
 constexpr float busy_fraction = 0.25F;
-constexpr int bisection_step_count = 8;
-
-/// A link carries the part of its free capacity that lies between the two levels.
-struct WaterLevels {
-  double get_load(double capacity) const {
-    return std::max(0.0, std::min(capacity, upper) - lower);
-  }
-
-  double lower = 0;
-  double upper = 0;
-};
-
-/// Returns the lower level at which all links but the first carry `load`; negative if they cannot.
-double find_lower_level(std::span<const double> capacities, double upper, double load) {
-  double total = 0;
-  for (std::size_t count = 1;; ++count) {
-    total += std::min(capacities[count], upper);
-    if (count + 1 == capacities.size() || total - load >= count * capacities[count + 1]) {
-      return (total - load) / count;
-    }
-  }
-}
-
-/// Returns the levels that carry `load` without any one link and maximize the product of the beams'
-/// free units. `capacities` has two or more values, in descending order.
-WaterLevels find_water_levels(std::span<const double> capacities, double load) {
-  WaterLevels levels{std::max(0.0, find_lower_level(capacities, capacities[1], load)),
-                     capacities[1]};
-  double min_upper = 0;
-  for (int step = 0; step < bisection_step_count && levels.lower > 0; ++step) {
-    const double upper = (min_upper + levels.upper) / 2;
-    const double lower = find_lower_level(capacities, upper, load);
-    // A higher level moves load to the links above it, and costs as much in failure headroom.
-    double gain = 0;
-    for (std::size_t index = 0; lower > 0 && gain <= 1 && index < capacities.size(); ++index) {
-      const double excess = capacities[index] - upper;
-      if (excess <= 0) break;
-      gain += excess / (excess + lower);
-    }
-    if (lower <= 0 || gain > 1) {
-      min_upper = upper;
-    } else {
-      levels = {lower, upper};
-    }
-  }
-  return levels;
-}
 
 }  // namespace
 
@@ -78,43 +33,35 @@ void BeamLedger::reserve_load(TileLinks links, const Efficiency& efficiency, dou
   if (load <= 0 || links.empty()) {
     return;
   }
-  const auto get_units = [&](const TileLink& link) { return get_free_units(link, slack_units); };
-  const double usable = sum_capacity(links, efficiency, constraint_, get_units);
-  const double fraction = load <= usable ? load / usable : 1;
-  if (reserved_units.empty()) {
-    link_units_.resize(std::max(link_units_.size(), links.size()));
-    reserved_units = std::span(link_units_).first(links.size());
-  }
-  if (constraint_ == Constraint::minimums && links.size() > 1 &&
-      (fraction > busy_fraction || has_beam_reserved_above(links, busy_fraction))) {
-    divide_by_water_filling(links, efficiency, load, slack_units, reserved_units);
-  } else {
-    std::ranges::transform(links, reserved_units.begin(), [&](const TileLink& link) {
-      return static_cast<float>(fraction * get_units(link));
-    });
-  }
-  const double overdraft_units =
-      load <= usable
-          ? 0
-          : units_per_beam * (load - usable) / get_empty_capacity(links, efficiency, constraint_);
+  link_loads_.resize(links.size());
+  float total = 0;
+  float largest = 0;
+  float min_balance = empty_beam_units_;
   for (std::size_t index = 0; index < links.size(); ++index) {
-    reserved_units[index] += static_cast<float>(overdraft_units);
-    add_free_units(links[index], -reserved_units[index]);
+    const float balance = get_balance(links[index]);
+    min_balance = std::min(min_balance, balance);
+    link_loads_[index] = std::max(balance + slack_units, 0.0F) * efficiency[links[index].snr_bin];
+    total += link_loads_[index];
+    largest = std::max(largest, link_loads_[index]);
   }
-}
-
-void BeamLedger::divide_by_water_filling(TileLinks links, const Efficiency& efficiency, double load,
-                                         float slack_units, std::span<float> units) {
-  const auto get_capacity = [&](const TileLink& link) {
-    return get_free_units(link, slack_units) * efficiency[link.snr_bin];
-  };
-  sorted_capacities_.resize(links.size());
-  std::ranges::transform(links, sorted_capacities_.begin(), get_capacity);
-  std::ranges::sort(sorted_capacities_, std::greater());
-  const WaterLevels levels = find_water_levels(sorted_capacities_, load);
-  std::ranges::transform(links, units.begin(), [&](const TileLink& link) {
-    return static_cast<float>(levels.get_load(get_capacity(link)) / efficiency[link.snr_bin]);
-  });
+  const bool survives_failure = constraint_ == Constraint::minimums && links.size() > 1;
+  const double usable = survives_failure ? total - largest : total;
+  auto fraction = static_cast<float>(load <= usable ? load / usable : 1);
+  if (survives_failure &&
+      (fraction > busy_fraction || min_balance < (1 - busy_fraction) * units_per_beam)) {
+    divide_by_water_filling(link_loads_, static_cast<float>(load));
+    fraction = 1;
+  }
+  const auto overdraft_units =
+      static_cast<float>(load <= usable ? 0
+                                        : units_per_beam * (load - usable) /
+                                              get_empty_capacity(links, efficiency, constraint_));
+  for (std::size_t index = 0; index < links.size(); ++index) {
+    const float units =
+        fraction * link_loads_[index] / efficiency[links[index].snr_bin] + overdraft_units;
+    if (!reserved_units.empty()) reserved_units[index] = units;
+    add_free_units(links[index], -units);
+  }
 }
 
 void BeamLedger::release_units(TileLinks links, std::span<const float> reserved_units) {

@@ -23,10 +23,31 @@ inline constexpr float sampling_margin = 0.005F;
 /// A tile's link to one satellite.
 struct TileLink {
   /// `slot * beams_per_satellite + beam`. Slots number the satellites that one sample has used.
-  std::uint32_t beam_index = 0;
-  SnrBin snr_bin = 0;
+  std::uint32_t beam_index : 24 = 0;
+  std::uint32_t snr_bin : 8 = 0;
 };
 using TileLinks = std::span<const TileLink>;
+
+/// Several lists of links in one allocation.
+class LinkLists {
+ public:
+  /// `append_links` appends the links of the new list to its argument.
+  void add_list(const auto& append_links) {
+    append_links(links_);
+    end_offsets_.push_back(links_.size());
+  }
+  void shrink_to_fit() { links_.shrink_to_fit(); }
+  std::size_t get_list_count() const { return end_offsets_.size(); }
+  /// The result is valid until the next call of another method above.
+  TileLinks get_list(std::size_t index) const {
+    return {links_.begin() + (index > 0 ? end_offsets_[index - 1] : 0),
+            links_.begin() + end_offsets_[index]};
+  }
+
+ private:
+  std::vector<TileLink> links_;
+  std::vector<std::uint32_t> end_offsets_;
+};
 
 /// The reference units of a tile's load that one unit of a beam carries, by SNR bin.
 using Efficiency = std::array<float, snr_bin_count>;
@@ -66,11 +87,7 @@ class BeamLedger {
   bool has_beam_reserved_above(TileLinks links, float fraction) const;
 
  private:
-  void divide_by_water_filling(TileLinks links, const Efficiency& efficiency, double load,
-                               float slack_units, std::span<float> units);
-  double get_free_units(const TileLink& link, float slack_units = 0) const {
-    return std::max(get_balance(link) + slack_units, 0.0F);
-  }
+  double get_free_units(const TileLink& link) const { return std::max(get_balance(link), 0.0F); }
   /// Returns the free units, which are negative if the beam is overdrawn.
   float get_balance(const TileLink& link) const {
     return link.beam_index < free_units_.size() ? free_units_[link.beam_index] : empty_beam_units_;
@@ -84,9 +101,7 @@ class BeamLedger {
   Constraint constraint_;
   float empty_beam_units_;
   std::vector<float> free_units_;
-  /// Buffers of `reserve_load`.
-  std::vector<float> link_units_;
-  std::vector<double> sorted_capacities_;
+  std::vector<float> link_loads_;  ///< A buffer of `reserve_load`.
 };
 
 PerConstraint<BeamLedger> make_empty_ledgers();

@@ -30,25 +30,17 @@ bool LocalSampler::needs_samples(const TileAccount& account) const {
   return !is_scanned && account.outlook.is_contended;
 }
 
-std::size_t LocalSampler::continue_sampling(const TileAccount& account, Epoch epoch,
-                                            std::size_t max_work) {
+void LocalSampler::continue_sampling(const TileAccount& account, Epoch epoch,
+                                     std::size_t max_work) {
   if (!scan_) start_scan(account, epoch);
   scanned_tile_ = account.tile;
-  std::size_t work = 0;
-  while (scan_ && work < max_work) {
-    if (!scan_->is_finished()) {
-      work += scan_->scan_next_instant();
-    } else if (const std::optional<Epoch> instant = scan_->take_instant()) {
-      Sample& sample = window_.get_samples().emplace_back(
-          make_local_sample(network_, *instant, scan_->get_centre()));
-      work += network_.satellites.size() + LedgerRebuilder(sample).continue_rebuild(
-                                               accounts_, std::numeric_limits<std::size_t>::max());
-    } else {
-      add_area(scan_->get_centre());
-      scan_.reset();
-    }
-  }
-  return work;
+  for (std::size_t work = 0; work < max_work && !scan_->is_finished();)
+    work += scan_->scan_instants(max_work - work);
+  if (!scan_->is_finished()) return;
+  rebuild_area(window_.get_areas().emplace_back(scan_->make_area(reach_)), accounts_,
+               window_.get_workers());
+  add_area(scan_->get_centre());
+  scan_.reset();
 }
 
 /// An outdated area keeps its centre, so that the spacing of areas bounds the number of samples.
@@ -59,18 +51,18 @@ void LocalSampler::start_scan(const TileAccount& account, Epoch epoch) {
   if (outdated != areas_.end()) {
     centre = outdated->centre;
     areas_.erase(outdated);
-    std::erase_if(window_.get_samples(), [&](const Sample& sample) {
-      return sample.anchor && is_in_area(centre, *sample.anchor);
-    });
+    window_.get_areas().remove_if(
+        [&](const LocalArea& area) { return is_in_area(centre, area.centre); });
   }
   scan_.emplace(network_, window_, accounts_, centre, epoch);
 }
 
 void LocalSampler::add_area(const Vec3& centre) {
   Area& area = areas_.emplace_back(Area{centre});
-  for (const TileAccount& account : accounts_) {
+  for (const TileAccount* competitor :
+       accounts_.find_accounts_within(centre, competitor_radius_km)) {
+    const TileAccount& account = *competitor;
     const Quota& quota = account.get_quota(Constraint::minimums);
-    if (!competes_with_area(centre, account.centre)) continue;
     const double load = std::max(quota.reserved, account.get_required(Constraint::minimums));
     if (load == 0) continue;
     area.tolerated_loads[account.tile] = tolerated_growth_factor * load;
@@ -93,9 +85,9 @@ void LocalSampler::record_growth(const TileAccount& account, double added_load) 
 
 std::optional<std::uint64_t> LocalSampler::count_trims(const TileAccount& account) const {
   std::uint64_t count = 0;
-  for (const TileAccount& other : accounts_) {
-    if (!competes_with_area(account.centre, other.centre)) continue;
-    const Quota& quota = other.get_quota(Constraint::minimums);
+  for (const TileAccount* other :
+       accounts_.find_accounts_within(account.centre, competitor_radius_km)) {
+    const Quota& quota = other->get_quota(Constraint::minimums);
     if (quota.trimmed > 0) return std::nullopt;
     count += quota.trim_count;
   }

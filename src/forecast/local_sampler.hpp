@@ -1,21 +1,23 @@
 // Keeps local samples at the tightest instants of every area whose minimums approach its capacity.
 #pragma once
 
+#include "forecast/borders.hpp"
 #include "forecast/contention.hpp"
 
 namespace skylease::forecast {
 
 class LocalSampler {
  public:
-  LocalSampler(const Network& network, ForecastWindow& window,
-               const std::deque<TileAccount>& accounts)
-      : network_(network), window_(window), accounts_(accounts) {}
+  LocalSampler(const Network& network, const BeamReach& reach, ForecastWindow& window,
+               AccountTable& accounts)
+      : network_(network), reach_(reach), window_(window), accounts_(accounts) {}
 
   /// Returns true if the surveyed tile needs local samples and has no current ones.
   bool needs_samples(const TileAccount& account) const;
   /// Works on the samples around `account`, or on an unfinished area, for about `max_work` links.
-  /// Returns the work done. It can invalidate all references to the window's samples.
-  std::size_t continue_sampling(const TileAccount& account, Epoch epoch, std::size_t max_work);
+  /// It can invalidate references to the window's areas.
+  void continue_sampling(const TileAccount& account, Epoch epoch, std::size_t max_work);
+  bool is_scanning() const { return scan_.has_value(); }
   /// Call when the quota of minimums of `account` has grown by `added_load` reference units.
   void record_growth(const TileAccount& account, double added_load);
   /// Call when the minimums of the surveyed `account` exceed its limit with current samples.
@@ -54,8 +56,9 @@ class LocalSampler {
   void start_scan(const TileAccount& account, Epoch epoch);
 
   const Network& network_;
+  const BeamReach& reach_;
   ForecastWindow& window_;
-  const std::deque<TileAccount>& accounts_;
+  AccountTable& accounts_;
   std::vector<Area> areas_;  ///< Without the area of `scan_`.
   std::optional<ContentionScan> scan_;
   std::optional<TileId> scanned_tile_;  ///< Whose request worked on the last scan.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "forecast/footprint_table.hpp"
 #include "forecast/ledger.hpp"
 #include "topology/avoidance.hpp"
 
@@ -7,6 +8,8 @@ namespace skylease::forecast {
 
 /// Computing a frame costs about as much as this many links.
 inline constexpr std::size_t frame_work = 2;
+/// A link with penalties costs about as much as this many without.
+inline constexpr std::size_t penalty_work_factor = 20;
 
 /// The satellites over an area in one epoch.
 class LocalSky {
@@ -14,12 +17,21 @@ class LocalSky {
   /// `satellites` are ascending. `network` must outlive the object.
   LocalSky(const Network& network, Epoch epoch, std::span<const AccessNodeId> satellites);
 
+  /// `epoch` is in the same avoidance interval, so penalties stay valid.
+  void set_epoch(Epoch epoch);
+
   std::size_t get_satellite_count() const { return frames_.size(); }
+  /// Without `counts_in_line_events`, it omits the interference between satellites if that saves
+  /// time.
+  Penalties compute_penalties(const Vec3& centre, bool counts_in_line_events = true) const;
   /// Appends one link per satellite that covers `centre` and is not avoided there, numbering the
-  /// satellites from 0. Beam overlaps last seconds, so they do not count.
-  void append_links(const Vec3& centre, std::vector<TileLink>& links) const;
+  /// satellites from 0. Beam overlaps last seconds, so they do not count. With `table`, the
+  /// SNRs are its estimates.
+  void append_links(const Vec3& centre, const Penalties& penalties, std::vector<TileLink>& links,
+                    const FootprintTable* table = nullptr) const;
 
  private:
+  const Network* network_;
   std::vector<std::pair<AccessNodeId, SatelliteFrame>> frames_;
   IntervalFrames interval_;
 };

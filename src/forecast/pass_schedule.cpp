@@ -1,5 +1,7 @@
 #include "forecast/pass_schedule.hpp"
 
+#include <boost/sort/spreadsort/integer_sort.hpp>
+
 namespace skylease::forecast {
 namespace {
 
@@ -11,7 +13,7 @@ std::vector<Period> split_into_periods(std::span<const Pass> passes, Epoch start
                                        Epoch end_epoch) {
   std::vector<Epoch> set_epochs(passes.size());
   std::ranges::transform(passes, set_epochs.begin(), &Pass::set_epoch);
-  std::ranges::sort(set_epochs);
+  boost::sort::spreadsort::integer_sort(set_epochs.begin(), set_epochs.end());
   std::vector<Period> periods;
   int satellite_count = 0;
   int previous_change = 0;
@@ -62,7 +64,10 @@ std::optional<Pass> find_pass(const Network& network, std::size_t satellite_inde
 }
 
 PassTable::PassTable(std::vector<Pass> passes) : passes_(std::move(passes)) {
-  std::ranges::sort(passes_, {}, &Pass::rise_epoch);
+  boost::sort::spreadsort::integer_sort(
+      passes_.begin(), passes_.end(),
+      [](const Pass& pass, unsigned shift) { return pass.rise_epoch >> shift; },
+      [](const Pass& first, const Pass& second) { return first.rise_epoch < second.rise_epoch; });
   for (const Pass& pass : passes_)
     max_pass_epochs_ = std::max(max_pass_epochs_, pass.set_epoch - pass.rise_epoch);
 }
@@ -96,8 +101,15 @@ PassSchedule::PassSchedule(std::vector<Pass> unsorted_passes, Epoch start_epoch,
       epoch_count(end_epoch - start_epoch) {
   const auto gap = std::ranges::find(periods, 0, &Period::satellite_count);
   if (gap != periods.end()) gap_epoch = gap->start_epoch;
-  std::erase_if(periods, [](const Period& period) { return period.satellite_count == 0; });
-  std::ranges::stable_sort(periods, {}, &Period::satellite_count);
+  std::vector<std::vector<Period>> periods_by_count(1);
+  for (const Period& period : periods) {
+    periods_by_count.resize(
+        std::max<std::size_t>(periods_by_count.size(), period.satellite_count + 1));
+    periods_by_count[period.satellite_count].push_back(period);
+  }
+  periods.clear();
+  for (const std::vector<Period>& each : std::span(periods_by_count).subspan(1))
+    periods.insert(periods.end(), each.begin(), each.end());
 }
 
 }  // namespace skylease::forecast

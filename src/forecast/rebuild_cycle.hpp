@@ -6,21 +6,22 @@
 
 namespace skylease::forecast {
 
-/// A cycle normally does a little work per epoch. An *urgent* one precedes all further requests.
+/// A cycle normally does a little work per epoch. An *urgent* one precedes all further refusals.
 class RebuildCycle {
  public:
-  RebuildCycle(ForecastWindow& window, std::deque<TileAccount>& accounts)
+  RebuildCycle(ForecastWindow& window, AccountTable& accounts)
       : window_(window), accounts_(accounts) {}
 
   void handle_demand_change() { needs_cycle_ = true; }
-  void handle_quota_growth(std::size_t account_index);
-  /// Starts again with the newest sample, which has no quotas after a roll.
-  void handle_sample_change();
+  void handle_mass_release() { next_check_epochs_.clear(); }
+  /// Gives the window's new sample its quotas.
+  void handle_roll();
   /// Call it when all ledgers and quotas have been cleared.
   void cancel_cycle();
 
-  /// Continues the cycle, or starts one if it is due. Returns the work done, in links.
-  std::size_t continue_cycle(Epoch epoch, std::size_t max_work);
+  /// Continues the cycle, or starts one if it is due. It works in whole samples, and does
+  /// `max_work` links per call on average.
+  void continue_cycle(Epoch epoch, std::size_t max_work);
   /// Starts an urgent cycle if released users still hold much of the quota that
   /// competes with `account`.
   void handle_refusal(const BeamReach& reach, const TileAccount& account, Constraint constraint,
@@ -29,15 +30,21 @@ class RebuildCycle {
 
  private:
   void start_cycle(Epoch epoch);
+  /// Returns the work done, like the next method.
+  std::size_t rebuild_next_samples();
+  std::size_t rebuild_regular_samples(std::size_t first_index, std::size_t count);
   void finish_cycle(Epoch epoch);
 
   ForecastWindow& window_;
-  std::deque<TileAccount>& accounts_;
-  std::optional<LedgerRebuilder> rebuilder_;
-  std::size_t remaining_count_ = 0;  ///< Of samples, including that of `rebuilder_`.
+  AccountTable& accounts_;
+  /// The regular samples below this index await their rebuild. Local areas precede them.
+  std::size_t remaining_count_ = 0;
+  std::size_t excess_work_ = 0;  ///< What the budgets of the past calls have not paid for.
   Epoch next_cycle_epoch_ = std::numeric_limits<Epoch>::min();
   Epoch next_urgent_epoch_ = std::numeric_limits<Epoch>::min();
   std::optional<Epoch> urgent_start_epoch_;
+  /// By tile group, from when a refusal looks for released quota again.
+  boost::unordered_flat_map<std::uint32_t, Epoch> next_check_epochs_;
   bool needs_cycle_ = false;
 };
 

@@ -1,5 +1,7 @@
 #include "forecast/rebuilder.hpp"
 
+#include <numeric>
+
 namespace skylease::forecast {
 namespace {
 
@@ -9,108 +11,133 @@ constexpr std::array repair_slack_fractions = {0.3F, 0.09F, 0.027F, 0.0F};
 constexpr float nearly_full_fraction = 0.9F;
 /// The work of visiting an account, besides its links.
 constexpr std::size_t account_work = 2;
+constexpr std::size_t typical_link_count = 20;
 
-}  // namespace
-
-LedgerRebuilder::LedgerRebuilder(Sample& sample, Load load)
-    : sample_(sample), load_(load), ledgers_(make_empty_ledgers()) {}
-
-std::size_t LedgerRebuilder::continue_rebuild(const std::deque<TileAccount>& accounts,
-                                              std::size_t max_work) {
-  std::size_t work = 0;
-  while (work < max_work && !is_finished_) {
-    if (get_account_count() < accounts.size()) {
-      work += account_work + add_account(accounts[get_account_count()]);
-    } else if (repair_index_ < accounts.size()) {
-      work += account_work + repair_account(accounts[repair_index_], repair_index_);
-      ++repair_index_;
-    } else if (pass_found_full_beam_ && ++repair_pass_count_ < std::ssize(repair_slack_fractions)) {
-      repair_index_ = 0;
-      pass_found_full_beam_ = false;
-    } else {
-      if (load_ == Load::quotas) sample_.ledgers.swap(ledgers_);
-      is_finished_ = true;
-    }
-  }
-  return work;
-}
-
-void LedgerRebuilder::update_account(const std::deque<TileAccount>& accounts,
-                                     std::size_t account_index) {
-  if (account_index < get_account_count()) {
-    for (const Constraint constraint : all_constraints) {
-      place_quota(accounts[account_index], account_index, constraint);
-    }
-  }
-}
-
-double LedgerRebuilder::get_excess_share(const TileAccount& account,
-                                         std::size_t account_index) const {
-  const TileLinks links = get_links(account_index);
-  const Efficiency& efficiency = account.get_quota(Constraint::minimums).efficiency;
-  const double overdraft =
-      -ledgers_[to_index(Constraint::minimums)].get_free_capacity(links, efficiency);
-  if (overdraft <= 0) return 0;
-  return overdraft / (overdraft + get_empty_capacity(links, efficiency, Constraint::minimums));
-}
-
-double LedgerRebuilder::get_load(const TileAccount& account, Constraint constraint) const {
-  if (load_ == Load::quotas) return account.get_quota(constraint).reserved;
+double get_load(const TileAccount& account, Constraint constraint, PackedLoad load) {
+  if (load == PackedLoad::quotas) return account.get_quota(constraint).reserved;
   // A tile that has not been surveyed has no efficiency.
   return constraint == Constraint::minimums && account.outlook.surviving_capacity > 0
              ? account.get_required(constraint)
              : 0;
 }
 
-std::size_t LedgerRebuilder::add_account(const TileAccount& account) {
-  const std::size_t account_index = get_account_count();
-  const auto has_quota = [&](Constraint constraint) {
-    return sample_.checks_constraint(constraint) && get_load(account, constraint) > 0;
+}  // namespace
+
+Packing::Packing(const RegularSample& sample, AccountTable& accounts, PackedLoad load)
+    : load_(load) {
+  for (const TileAccount& account : accounts) {
+    if (get_load(account, Constraint::minimums, load) <= 0 &&
+        get_load(account, Constraint::floors, load) <= 0)
+      continue;
+    regular_links_.add_list([&](std::vector<TileLink>& links) {
+      sample.append_links(account.tile, account.centre, links);
+    });
+    placements_.push_back({&account});
+  }
+  for (std::size_t index = 0; index < placements_.size(); ++index)
+    placements_[index].links = regular_links_.get_list(index);
+  place_loads(sample);
+}
+
+Packing::Packing(const Sample& sample, std::size_t sample_index, std::span<const Member> members,
+                 PackedLoad load)
+    : load_(load) {
+  placements_.reserve(members.size());
+  for (const auto& [account, links] : members)
+    placements_.push_back({account, links->get_list(sample_index)});
+  place_loads(sample);
+}
+
+std::vector<Packing::Member> Packing::find_members(LocalArea& area, AccountTable& accounts,
+                                                   PackedLoad load, const Workers& workers) {
+  std::vector<Member> members;
+  std::vector<Member> new_members;
+  for (const TileAccount* account : accounts.find_accounts_within(area.centre, area.radius_km)) {
+    if (get_load(*account, Constraint::minimums, load) <= 0) continue;
+    const auto [entry, inserted] = area.links_by_tile.try_emplace(account->tile);
+    members.push_back({account, &entry->second});
+    if (inserted) new_members.push_back(members.back());
+  }
+  workers.run_tasks(new_members.size(),
+                    penalty_work_factor * typical_link_count * area.samples.size(),
+                    [&](std::size_t index) {
+                      const auto [account, links] = new_members[index];
+                      area.compute_links(account->centre, account->is_heavy(), *links);
+                    });
+  return members;
+}
+
+void Packing::place_loads(const Sample& sample) {
+  for (const Placement& placement : placements_) work_ += account_work + placement.links.size();
+  for (const Constraint constraint : all_constraints) {
+    if (sample.checks_constraint(constraint)) place_constraint(constraint);
+  }
+}
+
+void Packing::place_constraint(Constraint constraint) {
+  struct Reservation {
+    TileLinks links;
+    const Efficiency* efficiency = nullptr;
+    double load = 0;
+    std::size_t offset = 0;  ///< In `reserved_units`.
   };
-  if (std::ranges::any_of(all_constraints, has_quota)) {
-    sample_.append_links(account.tile, account.centre, links_);
+  std::vector<Reservation> reservations;
+  std::size_t link_count = 0;
+  for (const auto& [account, links] : placements_) {
+    const double load = get_load(*account, constraint, load_);
+    if (load <= 0) continue;
+    reservations.push_back({links, &account->get_quota(constraint).efficiency, load, link_count});
+    link_count += links.size();
   }
-  link_offsets_.push_back(links_.size());
-  for (const Constraint constraint : all_constraints) {
-    reserved_units_[to_index(constraint)].resize(links_.size());
-    place_quota(account, account_index, constraint);
-  }
-  return get_links(account_index).size();
-}
-
-/// The order of placement can fill or overdraw beams while others have room. Placing their tiles
-/// again moves those that have an alternative, which frees capacity for those that have none.
-std::size_t LedgerRebuilder::repair_account(const TileAccount& account, std::size_t account_index) {
-  const TileLinks links = get_links(account_index);
-  std::size_t work = 0;
-  for (const Constraint constraint : all_constraints) {
-    if (sample_.checks_constraint(constraint) &&
-        ledgers_[to_index(constraint)].has_beam_reserved_above(links, nearly_full_fraction)) {
-      pass_found_full_beam_ = true;
-      place_quota(account, account_index, constraint,
-                  units_per_beam * repair_slack_fractions[repair_pass_count_]);
-      work += links.size() / 4;
-    }
-  }
-  return work;
-}
-
-void LedgerRebuilder::place_quota(const TileAccount& account, std::size_t account_index,
-                                  Constraint constraint, float slack_units) {
-  if (!sample_.checks_constraint(constraint)) return;
-  const TileLinks links = get_links(account_index);
-  const auto units = std::span(reserved_units_[to_index(constraint)])
-                         .subspan(link_offsets_[account_index], links.size());
-  const Quota& quota = account.quotas[to_index(constraint)];
+  std::vector<float> reserved_units(link_count);
+  const auto get_units = [&](const Reservation& reservation) {
+    return std::span(reserved_units).subspan(reservation.offset, reservation.links.size());
+  };
   BeamLedger& ledger = ledgers_[to_index(constraint)];
-  ledger.release_units(links, units);
-  std::ranges::fill(units, 0.0F);
-  ledger.reserve_load(links, quota.efficiency, get_load(account, constraint), units, slack_units);
+  for (const Reservation& each : reservations)
+    ledger.reserve_load(each.links, *each.efficiency, each.load, get_units(each));
+  // The order of placement can fill or overdraw beams while others have room. Placing their tiles
+  // again moves those that have an alternative, which frees capacity for those that have none.
+  for (const float slack_fraction : repair_slack_fractions) {
+    bool has_full_beam = false;
+    work_ += account_work * reservations.size();
+    for (const Reservation& each : reservations) {
+      if (!ledger.has_beam_reserved_above(each.links, nearly_full_fraction)) continue;
+      has_full_beam = true;
+      ledger.release_units(each.links, get_units(each));
+      ledger.reserve_load(each.links, *each.efficiency, each.load, get_units(each),
+                          units_per_beam * slack_fraction);
+      work_ += each.links.size() / 4;
+    }
+    if (!has_full_beam) break;
+  }
 }
 
-TileLinks LedgerRebuilder::get_links(std::size_t account_index) const {
-  return {links_.begin() + link_offsets_[account_index],
-          links_.begin() + link_offsets_[account_index + 1]};
+std::vector<std::pair<const TileAccount*, double>> Packing::list_excess_shares() const {
+  std::vector<std::pair<const TileAccount*, double>> shares;
+  for (const auto& [account, links] : placements_) {
+    const Efficiency& efficiency = account->get_quota(Constraint::minimums).efficiency;
+    const double overdraft =
+        -ledgers_[to_index(Constraint::minimums)].get_free_capacity(links, efficiency);
+    if (overdraft <= 0) continue;
+    shares.emplace_back(
+        account,
+        overdraft / (overdraft + get_empty_capacity(links, efficiency, Constraint::minimums)));
+  }
+  return shares;
+}
+
+std::size_t rebuild_area(LocalArea& area, AccountTable& accounts, const Workers& workers) {
+  const auto members = Packing::find_members(area, accounts, PackedLoad::quotas, workers);
+  std::vector<std::size_t> works(area.samples.size());
+  workers.run_tasks(works.size(), typical_link_count * members.size(), [&](std::size_t index) {
+    Packing packing(area.samples[index], index, members, PackedLoad::quotas);
+    works[index] = packing.get_work();
+    area.samples[index].ledgers = packing.take_ledgers();
+  });
+  area.is_changed = false;
+  area.awaits_rebuild = false;
+  return std::reduce(works.begin(), works.end());
 }
 
 }  // namespace skylease::forecast

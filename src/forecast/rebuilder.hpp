@@ -1,53 +1,57 @@
 // Ledgers do not record which tile reserved what, so capacity is reclaimed by rebuilding them from
-// the quotas, one sample at a time, across epochs.
+// the quotas, one sample at a time.
 #pragma once
 
-#include "forecast/account.hpp"
+#include "forecast/account_table.hpp"
 
 namespace skylease::forecast {
 
-/// The replacement ledgers of one sample, under construction.
-class LedgerRebuilder {
+enum class PackedLoad : std::uint8_t {
+  quotas,
+  required_minimums,  ///< For a trial.
+};
+
+/// Places the loads of tiles on the empty beams of one sample. It changes nothing else, so several
+/// samples can be packed in parallel.
+class Packing {
  public:
-  enum class Load : std::uint8_t {
-    quotas,
-    required_minimums,  ///< A trial: the sample keeps its ledgers.
+  Packing(const RegularSample& sample, AccountTable& accounts, PackedLoad load);
+  /// `members` is the result of `find_members` for the area that has `sample` at `sample_index`.
+  struct Member {
+    const TileAccount* account = nullptr;
+    LinkLists* links = nullptr;
   };
+  Packing(const Sample& sample, std::size_t sample_index, std::span<const Member> members,
+          PackedLoad load);
 
-  /// `sample` must outlive this object.
-  explicit LedgerRebuilder(Sample& sample, Load load = Load::quotas);
+  /// Returns the tiles of `area` that have a load, with their links.
+  static std::vector<Member> find_members(LocalArea& area, AccountTable& accounts, PackedLoad load,
+                                          const Workers& workers);
 
-  /// Works for about `max_work` links and returns the work done. When it finishes, the sample has
-  /// the new ledgers. `accounts` may only grow between calls.
-  std::size_t continue_rebuild(const std::deque<TileAccount>& accounts, std::size_t max_work);
-  bool is_finished() const { return is_finished_; }
-
-  /// Call after the quotas of the account at `account_index` have grown.
-  void update_account(const std::deque<TileAccount>& accounts, std::size_t account_index);
-  /// Returns the share of the minimums of the account at `account_index` that overdraws its beams.
-  /// Requires a finished trial.
-  double get_excess_share(const TileAccount& account, std::size_t account_index) const;
+  /// In links.
+  std::size_t get_work() const { return work_; }
+  PerConstraint<BeamLedger> take_ledgers() { return std::move(ledgers_); }
+  /// Returns each tile whose minimums overdraw its beams, with the share of them that does.
+  std::vector<std::pair<const TileAccount*, double>> list_excess_shares() const;
 
  private:
-  double get_load(const TileAccount& account, Constraint constraint) const;
-  std::size_t add_account(const TileAccount& account);
-  std::size_t repair_account(const TileAccount& account, std::size_t account_index);
-  void place_quota(const TileAccount& account, std::size_t account_index, Constraint constraint,
-                   float slack_units = 0);
-  TileLinks get_links(std::size_t account_index) const;
-  std::size_t get_account_count() const { return link_offsets_.size() - 1; }
+  struct Placement {
+    const TileAccount* account = nullptr;
+    TileLinks links;
+  };
 
-  Sample& sample_;
-  Load load_;
-  PerConstraint<BeamLedger> ledgers_;
-  /// Account i has the links from `link_offsets_[i]` to `link_offsets_[i + 1]`.
-  std::vector<std::size_t> link_offsets_ = {0};
-  std::vector<TileLink> links_;
-  PerConstraint<std::vector<float>> reserved_units_;  ///< Parallel to `links_`.
-  std::size_t repair_index_ = 0;
-  int repair_pass_count_ = 0;
-  bool pass_found_full_beam_ = false;
-  bool is_finished_ = false;
+  void place_loads(const Sample& sample);
+  void place_constraint(Constraint constraint);
+
+  PackedLoad load_;
+  LinkLists regular_links_;
+  std::vector<Placement> placements_;
+  PerConstraint<BeamLedger> ledgers_ = make_empty_ledgers();
+  std::size_t work_ = 0;
 };
+
+/// Replaces the ledgers of all samples of `area` by those of the present quotas. Returns the work
+/// done, in links.
+std::size_t rebuild_area(LocalArea& area, AccountTable& accounts, const Workers& workers);
 
 }  // namespace skylease::forecast

@@ -13,7 +13,7 @@ class ScreeningCache {
  public:
   struct Key {
     TileId centre_tile{};
-    std::uint32_t revision = 0;            ///< Of the `LaterOrbits`.
+    std::uint32_t revision = 0;            ///< Of the later orbits.
     std::map<TileId, double> load_shares;  ///< They sum to 1.
   };
 

@@ -17,14 +17,15 @@ void ShortfallMonitor::handle_restart() {
   start_epoch_ = std::numeric_limits<Epoch>::min();
 }
 
-void ShortfallMonitor::advance_epoch(Epoch epoch) {
-  work_ -= std::min(work_, max_work_per_epoch);
+void ShortfallMonitor::advance_epoch(Epoch epoch, std::size_t work_scale) {
+  const std::size_t max_work = work_scale * max_work_per_epoch;
+  work_ -= std::min(work_, max_work);
   if (!search_ && is_outdated_ && epoch >= start_epoch_) {
     search_.emplace(make_search_());
     is_outdated_ = false;
     start_epoch_ = epoch;
   }
-  while (search_ && work_ < max_work_per_epoch) {
+  while (search_ && work_ < max_work) {
     if (const std::optional<std::size_t> work = search_->run_step(epoch)) {
       work_ += *work;
       continue;

@@ -14,8 +14,8 @@ class ShortfallMonitor {
   void handle_change() { is_outdated_ = true; }
   /// Abandons the current search, and starts the next without a pause.
   void handle_restart();
-  /// Call once per epoch. Does bounded work on average.
-  void advance_epoch(Epoch epoch);
+  /// Call once per epoch. Does bounded work on average, in proportion to `work_scale`.
+  void advance_epoch(Epoch epoch, std::size_t work_scale);
   /// Returns the result of the last finished search, if there is any.
   const std::optional<std::vector<Shortfall>>& get_shortfalls() const { return shortfalls_; }
 

@@ -1,7 +1,5 @@
 #include "forecast/shortfall_search.hpp"
 
-#include "forecast/rebuilder.hpp"
-
 namespace skylease::forecast {
 namespace {
 
@@ -11,6 +9,7 @@ namespace {
 constexpr double min_tolerance = 0.03;
 constexpr double tolerance_per_tile = 0.002;
 constexpr double max_tolerance = 0.16;
+constexpr std::size_t scan_work_per_step = 10'000;
 
 /// Returns the next epoch in which a cell that reaches `centre` retires, or else `epoch`.
 Epoch find_cell_retirement(const Network& network, const Vec3& centre, Epoch epoch) {
@@ -30,12 +29,13 @@ std::optional<std::size_t> ShortfallSearch::run_step(Epoch epoch) {
   if (has_dense_sky_) {
     if (contended_accounts_.empty() || checked_sample_count_ == regular_sample_count)
       return std::nullopt;
-    return check_sample(window_.get_samples()[checked_sample_count_++], epoch);
+    return check_regular_sample(window_.get_samples()[checked_sample_count_++], epoch);
   }
-  if (scan_ && !scan_->is_finished()) return scan_->scan_next_instant();
-  if (const std::optional<Epoch> instant = scan_ ? scan_->take_instant() : std::nullopt) {
-    Sample sample = make_local_sample(network_, *instant, scan_->get_centre());
-    return network_.satellites.size() + check_sample(sample, epoch);
+  if (scan_ && !scan_->is_finished()) return scan_->scan_instants(scan_work_per_step);
+  if (scan_) {
+    LocalArea area = scan_->make_area(reach_);
+    scan_.reset();
+    return check_area(std::move(area), epoch);
   }
   if (contended_accounts_.empty()) return std::nullopt;
   const Vec3 centre = std::ranges::max(contended_accounts_, {}, [](const TileAccount* account) {
@@ -69,27 +69,33 @@ std::size_t ShortfallSearch::check_account(std::uint32_t index, Epoch epoch) {
   return work;
 }
 
-std::size_t ShortfallSearch::check_sample(Sample& sample, Epoch epoch) {
-  LedgerRebuilder rebuilder(sample, LedgerRebuilder::Load::required_minimums);
-  const std::size_t work =
-      rebuilder.continue_rebuild(accounts_, std::numeric_limits<std::size_t>::max());
-  const double tolerance =
-      get_tolerance(std::ranges::count_if(accounts_, [&](const TileAccount& account) {
-        return sample.anchor && account.outlook.is_contended &&
-               competes_with_area(*sample.anchor, account.centre);
-      }));
-  for (std::size_t index = 0; index < accounts_.size(); ++index) {
-    const TileAccount& account = accounts_[index];
-    // A local sample lacks some competitors of distant tiles, and is not their tightest anyway.
-    if (account.minimum_counts.total == 0 ||
-        (sample.anchor && !is_in_area(*sample.anchor, account.centre)))
-      continue;
-    // In a dense sky, the tile's tightest sample stands for its tightest instant.
-    if (const double share = rebuilder.get_excess_share(account, index); share > tolerance)
-      record_excess(account, share,
-                    std::max(epoch, sample.anchor ? sample.epoch : account.outlook.tightest.epoch));
+std::size_t ShortfallSearch::check_area(LocalArea area, Epoch epoch) {
+  const double tolerance = get_tolerance(std::ranges::count_if(
+      accounts_.find_accounts_within(area.centre, competitor_radius_km),
+      [](const TileAccount* account) { return account->outlook.is_contended; }));
+  const auto members =
+      Packing::find_members(area, accounts_, PackedLoad::required_minimums, window_.get_workers());
+  std::size_t work = 0;
+  for (std::size_t index = 0; index < area.samples.size(); ++index) {
+    const Packing packing(area.samples[index], index, members, PackedLoad::required_minimums);
+    work += network_.satellites.size() + packing.get_work();
+    for (const auto& [account, share] : packing.list_excess_shares()) {
+      // A local sample lacks some competitors of distant tiles, and is not their tightest anyway.
+      if (share > tolerance && is_in_area(area.centre, account->centre))
+        record_excess(*account, share, std::max(epoch, area.samples[index].epoch));
+    }
   }
   return work;
+}
+
+std::size_t ShortfallSearch::check_regular_sample(const RegularSample& sample, Epoch epoch) {
+  const Packing packing(sample, accounts_, PackedLoad::required_minimums);
+  for (const auto& [account, share] : packing.list_excess_shares()) {
+    // In a dense sky, the tile's tightest sample stands for its tightest instant.
+    if (share > get_tolerance(0))
+      record_excess(*account, share, std::max(epoch, account->outlook.tightest.epoch));
+  }
+  return packing.get_work();
 }
 
 double ShortfallSearch::get_tolerance(std::size_t competing_tile_count) const {
@@ -100,7 +106,7 @@ double ShortfallSearch::get_tolerance(std::size_t competing_tile_count) const {
 
 void ShortfallSearch::record_excess(const TileAccount& account, double excess_share, Epoch epoch) {
   const std::uint32_t minimum_count = account.minimum_counts.total;
-  if (excess_share <= 0) return;
+  if (excess_share <= 0 || minimum_count == 0) return;
   Excess& excess = excesses_[account.tile];
   if (excess_share * minimum_count > excess.count)
     excess = {excess_share * minimum_count, epoch, minimum_count};

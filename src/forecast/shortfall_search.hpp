@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "forecast/contention.hpp"
+#include "forecast/rebuilder.hpp"
 
 namespace skylease::forecast {
 
@@ -11,10 +12,11 @@ namespace skylease::forecast {
 class ShortfallSearch {
  public:
   /// `survey_account` surveys the account at an index, and returns the work done.
-  ShortfallSearch(const Network& network, ForecastWindow& window,
-                  const std::deque<TileAccount>& accounts, bool has_dense_sky, bool tolerates_error,
+  ShortfallSearch(const Network& network, const BeamReach& reach, ForecastWindow& window,
+                  AccountTable& accounts, bool has_dense_sky, bool tolerates_error,
                   std::function<std::size_t(std::uint32_t)> survey_account)
       : network_(network),
+        reach_(reach),
         window_(window),
         accounts_(accounts),
         has_dense_sky_(has_dense_sky),
@@ -27,8 +29,9 @@ class ShortfallSearch {
 
  private:
   std::size_t check_account(std::uint32_t index, Epoch epoch);
-  /// Places all minimums on the empty beams of `sample`, and records the tiles that overdraw them.
-  std::size_t check_sample(Sample& sample, Epoch epoch);
+  /// Places all minimums on the empty beams of `area`, and records the tiles that overdraw them.
+  std::size_t check_area(LocalArea area, Epoch epoch);
+  std::size_t check_regular_sample(const RegularSample& sample, Epoch epoch);
   /// Returns the share of a tile's minimums by which it can appear overdrawn, if that many tiles
   /// compete.
   double get_tolerance(std::size_t competing_tile_count) const;
@@ -41,8 +44,9 @@ class ShortfallSearch {
   };
 
   const Network& network_;
+  const BeamReach& reach_;
   ForecastWindow& window_;
-  const std::deque<TileAccount>& accounts_;
+  AccountTable& accounts_;
   bool has_dense_sky_;
   bool tolerates_error_;
   std::function<std::size_t(std::uint32_t)> survey_account_;

@@ -76,8 +76,9 @@ std::size_t add_avoidance_periods(const Network& network, const Vec3& centre,
       start = end + (avoids_arc ? 0 : count_separated_epochs(frames.get_motions(), centre));
     }
   }
-  schedule.periods.insert(schedule.periods.end(), added.begin(), added.end());
-  std::ranges::stable_sort(schedule.periods, {}, &Period::satellite_count);
+  std::ranges::stable_sort(added, {}, &Period::satellite_count);
+  const auto middle = schedule.periods.insert(schedule.periods.end(), added.begin(), added.end());
+  std::ranges::inplace_merge(schedule.periods, middle, {}, &Period::satellite_count);
   return frame_count;
 }
 
@@ -119,8 +120,9 @@ TightInstants find_tight_instants(const Network& network, const Vec3& centre, Pa
     for (const Epoch instant :
          {period.start_epoch + inset_epochs, period.end_epoch - 1 - inset_epochs}) {
       std::vector<TileLink> links;
-      LocalSky(network, instant, schedule.passes.find_nearby_satellites(instant, instant))
-          .append_links(centre, links);
+      const LocalSky sky(network, instant,
+                         schedule.passes.find_nearby_satellites(instant, instant));
+      sky.append_links(centre, sky.compute_penalties(centre), links);
       if (!links.empty()) {
         instants.links.push_back(std::move(links));
         instants.epochs.push_back(instant);

@@ -2,72 +2,59 @@
 #pragma once
 
 #include <deque>
+#include <list>
+#include <set>
 
-#include "forecast/footprint_table.hpp"
-#include "forecast/later_orbits.hpp"
-#include "forecast/ledger.hpp"
-#include "forecast/local_sky.hpp"
+#include "forecast/samples.hpp"
 #include "forecast/screening_cache.hpp"
 #include "forecast/tight_instants.hpp"
-#include "topology/constellation_snapshot.hpp"
 
 namespace skylease::forecast {
 
 /// Odd, so that the regular samples form whole arcs of three.
 inline constexpr std::size_t regular_sample_count = 33;
 
-/// A regular sample has `constellation` and `footprint_table`. A local one has `anchor` and
-/// `local_sky`, and applies only to the minimums of the tiles near the anchor. Only local samples
-/// know in-line events: one spans a few tiles, so it limits only concentrated loads.
-struct Sample {
-  void append_links(TileId tile, const Vec3& centre, std::vector<TileLink>& links);
-  bool checks_constraint(Constraint constraint) const {
-    return !anchor || constraint == Constraint::minimums;
-  }
-
-  Epoch epoch = 0;
-  std::size_t satellite_count = 0;
-  std::optional<ConstellationSnapshot> constellation;
-  FootprintTable* footprint_table = nullptr;
-  double gso_avoidance_deg = 0;
-  std::optional<Vec3> anchor;
-  std::optional<LocalSky> local_sky;
-  PerConstraint<BeamLedger> ledgers = make_empty_ledgers();
-};
-
-Sample make_local_sample(const Network& network, Epoch epoch, const Vec3& anchor);
-
 /// Counts the `links` of one instant that remain after the loss of the best one.
 void add_surviving_links(TileLinks links, SnrHistogram& histogram);
 
+/// Its const methods are thread-safe.
 class ForecastWindow {
  public:
   enum class Change { none, rolled, restarting, restarted };
 
-  explicit ForecastWindow(const Network& network, const ForecastHorizon& horizon = {});
+  explicit ForecastWindow(const Network& network, const ForecastHorizon& horizon = {},
+                          Workers workers = Workers());
 
   /// Makes the samples span one orbit from `epoch`. Rolling replaces the oldest sample by one
   /// without quotas. The first call, a jump in `epoch` and a satellite's start or new orbit restart
-  /// with all ledgers empty. A restart can take several calls, all but the last of which return
-  /// `restarting`.
+  /// with all ledgers empty. Without parallel workers a restart can take several calls, all but the
+  /// last of which return `restarting`.
   Change advance_to(Epoch epoch);
   /// True after an update of the network. The next call must be `advance_to`, which restarts.
   bool is_outdated() const { return revision_ != network_.revision; }
+  /// Makes the regular samples, also later ones, ready for the links of `tiles`.
+  void add_tiles(std::span<const TileId> tiles);
 
-  /// The regular samples in order of time, then the local ones, which last until the window rolls
-  /// or restarts.
-  std::deque<Sample>& get_samples() { return samples_; }
-  const std::deque<Sample>& get_samples() const { return samples_; }
-  Epoch get_end_epoch() const { return samples_[regular_sample_count - 1].epoch; }
+  /// In order of time.
+  std::deque<RegularSample>& get_samples() { return samples_; }
+  const std::deque<RegularSample>& get_samples() const { return samples_; }
+  /// They last until the window rolls or restarts.
+  std::list<LocalArea>& get_areas() { return areas_; }
+  Epoch get_start_epoch() const { return first_orbit_.get_start_epoch(); }
+  Epoch get_end_epoch() const { return first_orbit_.get_end_epoch(); }
   std::size_t get_satellite_count() const { return network_.satellites.size(); }
 
+  const FootprintTable& get_footprint_table() const { return footprint_table_; }
+  const Workers& get_workers() const { return workers_; }
   const ForecastHorizon& get_horizon() const { return horizon_; }
-  /// They start no later than the samples end, and move on twice per orbit.
-  const LaterOrbits& get_later_orbits() const { return later_orbits_; }
+  /// They have no ledgers. They start no later than the samples end, and move on twice per orbit.
+  const OrbitTable& get_later_orbits() const { return later_orbits_; }
   ScreeningCache& get_screening_cache() { return screening_cache_; }
 
   /// Finds every rise and set from `epoch` to the last regular sample.
-  PassSchedule find_passes(const Vec3& centre, Epoch epoch) const;
+  PassSchedule find_passes(const Vec3& centre, Epoch epoch) const {
+    return first_orbit_.find_passes(centre, epoch);
+  }
   TightInstants find_tight_instants(const Vec3& centre, Epoch epoch) const;
   /// The same in the later orbits, with less effort for avoided satellites: a scan finds those.
   TightInstants find_later_tight_instants(const Vec3& centre) const;
@@ -75,17 +62,25 @@ class ForecastWindow {
   SnrHistogram count_surviving_links(TileId tile, const Vec3& centre);
 
  private:
-  void add_regular_sample(Epoch epoch);
+  void move_first_orbit(Epoch start_epoch);
   void move_later_orbits();
+  /// Returns true if both tables are complete.
+  bool add_positions(std::size_t max_sample_count);
+  void add_missing_samples();
+  void add_groups(std::span<const std::uint32_t> groups, std::size_t first_sample_index);
 
   const Network& network_;
   ForecastHorizon horizon_;
+  Workers workers_;
   std::uint32_t revision_ = network_.revision;
   Epoch interval_epochs_;
   Epoch next_change_epoch_ = Lifetime::unbounded;  ///< It outdates the earlier samples.
   FootprintTable footprint_table_;
-  std::deque<Sample> samples_;
-  LaterOrbits later_orbits_{network_};
+  OrbitTable first_orbit_{network_};
+  OrbitTable later_orbits_{network_};
+  std::set<std::uint32_t> groups_;     ///< Of all tiles of `add_tiles`.
+  std::deque<RegularSample> samples_;  ///< Empty during a restart.
+  std::list<LocalArea> areas_;
   ScreeningCache screening_cache_;
 };
 

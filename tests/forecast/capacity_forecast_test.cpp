@@ -94,6 +94,16 @@ TEST(CapacityForecast, BestEffortYieldsToMinimumsButNotTheReverse) {
       testing::AllOf(testing::Gt(best_effort_count / 3), testing::Lt(best_effort_count * 3 / 5)));
 }
 
+TEST(CapacityForecast, CountsSpareBestEffortUsers) {
+  Fixture fixture;
+  const AdmissionLoad load = make_load({});
+  EXPECT_EQ(fixture.forecast.count_spare_users(load), std::numeric_limits<double>::infinity());
+  ASSERT_EQ(fixture.evaluate_request(load), admitted);
+  const double spare_count = fixture.forecast.count_spare_users(load);
+  EXPECT_NEAR(fixture.admit_until_refused(load), spare_count, 0.01 * spare_count);
+  EXPECT_LT(fixture.forecast.count_spare_users(load), 1);
+}
+
 TEST(CapacityForecast, ScansDelayABurstOnlyBriefly) {
   Fixture fixture({.shell = {.satellite_count = 120, .plane_count = 12}, .towns = {city}});
   const std::vector<TileId> tiles = find_tiles_within(to_position(city), 1500);

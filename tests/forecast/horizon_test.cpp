@@ -92,7 +92,7 @@ TEST(Horizon, LaterPassesMatchTheMask) {
     while (window.advance_to(epoch) == forecast::ForecastWindow::Change::restarting) {
     }
   }
-  const forecast::LaterOrbits& orbits = window.get_later_orbits();
+  const forecast::OrbitTable& orbits = window.get_later_orbits();
   EXPECT_LE(orbits.get_start_epoch(), window.get_end_epoch());
   EXPECT_GE(orbits.get_end_epoch(), get_epoch(90min + 24h));
   Random random(1);

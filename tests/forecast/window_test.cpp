@@ -14,17 +14,17 @@ class DenseSkyTest : public testing::Test {
       {.shell = {.satellite_count = 12'000, .plane_count = 120, .phasing = 1}, .cell_count = 0});
 };
 
-TEST_F(DenseSkyTest, PassSearchFindsAllSatellitesInViewFromFewFrames) {
+TEST_F(DenseSkyTest, PassSearchFindsAllSatellitesInViewWithoutStoredFrames) {
   ForecastWindow window(network);
   while (window.get_samples().size() < regular_sample_count) window.advance_to(0);
   const Vec3 centre = to_position({45, 10});
   const auto passes = window.find_passes(centre, 0).passes.get_passes();
-  for (const Sample& sample : window.get_samples()) {
-    const ConstellationSnapshot& snapshot = sample.constellation.value();
-    EXPECT_LT(snapshot.get_stored_frame_count(), network.satellites.size() / 8);
+  for (const RegularSample& sample : window.get_samples()) {
+    EXPECT_EQ(sample.get_frame_count(), 0);
     for (std::size_t index = 0; index < network.satellites.size(); ++index) {
       const auto satellite = to_id<AccessNodeId>(index);
-      if (get_elevation_deg(snapshot.get_frame(satellite).value(), centre) < 30) continue;
+      const auto frame = compute_orbit_frame(network, satellite, get_epoch_start(sample.epoch));
+      if (get_elevation_deg(frame.value(), centre) < 30) continue;
       ASSERT_NE(std::ranges::find(passes, satellite, &Pass::satellite), passes.end());
     }
   }
@@ -32,12 +32,13 @@ TEST_F(DenseSkyTest, PassSearchFindsAllSatellitesInViewFromFewFrames) {
 
 TEST_F(DenseSkyTest, LedgerIndexesCountOnlyNearbySatellites) {
   ForecastWindow window(network);
-  window.advance_to(0);
+  while (window.get_samples().empty()) window.advance_to(0);
   const TileId tile = network.subscribers.front().tile;
+  window.add_tiles({&tile, 1});
   std::vector<TileLink> links;
   window.get_samples().front().append_links(tile, get_tile_centre(tile), links);
   ASSERT_GT(links.size(), 100U);
-  EXPECT_LT(std::ranges::max(links, {}, &TileLink::beam_index).beam_index,
+  EXPECT_LT(std::ranges::max(links, {}, [](TileLink link) { return link.beam_index; }).beam_index,
             2 * links.size() * beams_per_satellite);
 }
 

@@ -1,0 +1,174 @@
+#include "forecast/evaluator.hpp"
+
+#include <utility>
+
+namespace skylease::forecast {
+namespace {
+
+/// Full tiles are surveyed again at once when this fraction of the users has left.
+constexpr double mass_release_fraction = 0.05;
+
+bool has_protection(const TileAccount& account, int cell_count) {
+  return account.outlook.min_satellite_count + cell_count >= 2;
+}
+
+Evaluation make_refusal(AdmissionReason reason) { return {AdmissionVerdict{false, reason}}; }
+
+}  // namespace
+
+Evaluator::Evaluator(const Network& network, const Tunables& tunables,
+                     std::optional<RegionId> region, const ForecastHorizon& horizon)
+    : network_(network),
+      region_(region),
+      unit_costs_(tunables),
+      reservations_(network, tunables, horizon, /*is_whole_network=*/!region) {}
+
+void Evaluator::update_load(const AdmissionLoad& load, int sign) {
+  TileAccount& account = find_account(load.tile);
+  update_demand(account, load, sign);
+  handle_load_change(account, sign);
+}
+
+void Evaluator::update_cell_division() {
+  if (!cell_budgets_.update_division()) return;
+  for (TileAccount& account : reservations_.get_accounts()) {
+    account.demand.refill_cells();
+    reservations_.handle_demand_change(account);
+  }
+}
+
+/// A user who awaits a transfer loads a tile that its new region reports. After a split, both
+/// regions report their users of a tile.
+bool Evaluator::publishes_tile(TileId tile) const {
+  return region_ && network_.descends_from(network_.get_tile_region(tile), *region_);
+}
+
+bool Evaluator::update_demand(TileAccount& account, const AdmissionLoad& load, int sign) {
+  if (load.cell) cell_budgets_.update_demand(load, sign, publishes_tile(load.tile), unit_costs_);
+  if (load.terms.min_rate_bps > 0) {
+    account.minimum_counts.total += sign;
+    if (load.cell) account.minimum_counts.with_cell += sign;
+  }
+  CellBudget* const cell =
+      load.cell && !load.is_moving ? &cell_budgets_.get_budget(*load.cell) : nullptr;
+  return account.demand.update_user(load.terms, unit_costs_.get_user_cost(load), cell, sign);
+}
+
+void Evaluator::handle_load_change(TileAccount& account, int sign) {
+  ++load_revision_;
+  if (!std::exchange(account.had_own_load, true) && publishes_tile(account.tile))
+    own_accounts_.push_back(&account);
+  reservations_.handle_demand_change(account);
+  user_count_ += sign;
+  peak_user_count_ = std::max(peak_user_count_, user_count_);
+  // An update of a load removes and adds it.
+  if (user_count_ + 1 >= (1 - mass_release_fraction) * peak_user_count_) return;
+  peak_user_count_ = user_count_;
+  reservations_.handle_mass_release();
+}
+
+Evaluation Evaluator::evaluate_request(const AdmissionLoad& load, const Survey* survey,
+                                       bool keeps_load) {
+  TileAccount& account = find_account(load.tile);
+  const bool fits_cell = update_demand(account, load, 1);
+  const Evaluation evaluation = load.terms.min_rate_bps > 0
+                                    ? evaluate_minimum(account, load, survey)
+                                    : evaluate_best_effort(account, load, fits_cell, survey);
+  if (keeps_load && evaluation.verdict && evaluation.verdict->admitted) {
+    handle_load_change(account, 1);
+  } else {
+    update_demand(account, load, -1);
+  }
+  return evaluation;
+}
+
+std::vector<Survey> Evaluator::survey_requests(std::span<const AdmissionLoad> loads) {
+  std::vector<TileAccount*> accounts;
+  for (const AdmissionLoad& load : loads)
+    update_demand(*accounts.emplace_back(&find_account(load.tile)), load, 1);
+  std::vector<Survey> surveys = reservations_.survey_tiles(accounts);
+  for (std::size_t index = loads.size(); index-- > 0;)
+    update_demand(*accounts[index], loads[index], -1);
+  return surveys;
+}
+
+void Evaluator::continue_scan(const AdmissionLoad& load) {
+  TileAccount& account = find_account(load.tile);
+  update_demand(account, load, 1);
+  reservations_.continue_scan(account);
+  update_demand(account, load, -1);
+}
+
+Evaluation Evaluator::evaluate_minimum(TileAccount& account, const AdmissionLoad& load,
+                                       const Survey* survey) {
+  const Fit fit = reservations_.try_reserve(account, Constraint::minimums, survey);
+  if (fit == Fit::needs_survey) return {.fit = fit};
+  if (!account.is_covered && !load.cell) return make_refusal(AdmissionReason::no_coverage);
+  const std::size_t satellite_count = account.outlook.min_satellite_count;
+  const bool is_protected =
+      has_protection(account, load.cell ? 1 + load.backup_cell.has_value() : 0);
+  if (!is_protected && load.terms.require_protection)
+    return make_refusal(AdmissionReason::no_protection);
+  // Where satellites can be absent or down to one, a cell's user depends on the cell alone.
+  const bool needs_cell = load.cell && satellite_count < 2;
+  const bool needs_satellites = !load.cell || satellite_count > 0;
+  if ((needs_cell && !cell_budgets_.fits_cell_alone(load)) ||
+      !(needs_satellites ? fits_link_limit(account, load) : cell_budgets_.fits_cell_failure(load)))
+    return make_refusal(AdmissionReason::no_capacity);
+  if (!needs_satellites || fit == Fit::fits)
+    return {AdmissionVerdict{true,
+                             is_protected ? AdmissionReason::none : AdmissionReason::unprotected}};
+  if (fit == Fit::needs_scan || reservations_.is_rebuild_urgent()) return {.fit = fit};
+  return make_refusal(AdmissionReason::no_capacity);
+}
+
+Evaluation Evaluator::evaluate_best_effort(TileAccount& account, const AdmissionLoad& load,
+                                           bool fits_cell, const Survey* survey) {
+  const bool has_cell_room = cell_budgets_.fits_cell_alone(load);
+  if (fits_cell && has_cell_room) return {AdmissionVerdict{true}};
+  const Fit fit = reservations_.try_reserve(account, Constraint::floors, survey);
+  if (fit == Fit::needs_survey) return {.fit = fit};
+  if (account.is_covered ? fits_cell || fit == Fit::fits : has_cell_room)
+    return {AdmissionVerdict{true}};
+  if (reservations_.is_rebuild_urgent()) return {.fit = fit};
+  return make_refusal(load.cell || account.is_covered ? AdmissionReason::best_effort_floor
+                                                      : AdmissionReason::no_coverage);
+}
+
+bool Evaluator::fits_link_limit(const TileAccount& account, const AdmissionLoad& load) const {
+  std::uint64_t rate_bps = 0;
+  for (int rank = 0; rank < std::min<int>(load.terms.max_links, max_links_per_user); ++rank) {
+    const Cqi cqi = get_cqi(account.outlook.link_snrs_db[rank] -
+                            unit_costs_.get_charged_satellite_loss_db(load));
+    rate_bps += std::uint64_t{units_per_beam} * get_unit_rate_bps(cqi);
+  }
+  return load.terms.min_rate_bps <= rate_bps;
+}
+
+LinkOutlook Evaluator::get_link_outlook(const AdmissionLoad& load, int cell_count) {
+  const TileAccount& account = find_account(load.tile);
+  const std::size_t satellite_count = account.outlook.min_satellite_count;
+  const bool needs_satellites = account.is_covered && (!load.cell || satellite_count > 0);
+  return {.is_covered = satellite_count + cell_count > 0,
+          .is_protected = has_protection(account, cell_count) &&
+                          (needs_satellites || cell_budgets_.fits_cell_failure(load)),
+          .fits_link_limit = !needs_satellites || fits_link_limit(account, load),
+          .epoch = account.outlook.sparsest_epoch};
+}
+
+double Evaluator::count_spare_users(const AdmissionLoad& load) {
+  const TileAccount& account = find_account(load.tile);
+  const Quota& quota = account.get_quota(Constraint::floors);
+  const UserCost cost = unit_costs_.get_user_cost(load);
+  if (cost.cell_units <= 0) return std::numeric_limits<double>::infinity();
+  const double satellite_units = quota.limit - account.get_required(Constraint::floors);
+  const double cell_units = load.cell && (!load.is_moving || !account.is_covered)
+                                ? cell_budgets_.get_budget(*load.cell).get_spare_units()
+                                : 0;
+  if (quota.survey_epoch == Quota{}.survey_epoch && cell_units < cost.cell_units)
+    return std::numeric_limits<double>::infinity();
+  return std::max(0.0, satellite_units) / cost.satellite_units[reference_bin] +
+         std::max(0.0, cell_units) / cost.cell_units;
+}
+
+}  // namespace skylease::forecast

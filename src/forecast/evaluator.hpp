@@ -1,0 +1,67 @@
+// The rules of admission, applied to one request at a time.
+#pragma once
+
+#include "forecast/cell_budgets.hpp"
+#include "forecast/reservations.hpp"
+
+namespace skylease::forecast {
+
+struct Evaluation {
+  std::optional<AdmissionVerdict> verdict;
+  /// What a request without a verdict lacks. `exceeds_limit` waits for an urgent rebuild.
+  Fit fit = Fit::fits;
+};
+
+class Evaluator {
+ public:
+  /// Without `region` it forecasts the minimums of the whole network.
+  Evaluator(const Network& network, const Tunables& tunables, std::optional<RegionId> region,
+            const ForecastHorizon& horizon);
+
+  Reservations& get_reservations() { return reservations_; }
+  CellBudgets& get_cell_budgets() { return cell_budgets_; }
+  TileAccount& find_account(TileId tile) { return reservations_.get_accounts().find_account(tile); }
+  /// Changes with every load that is added or removed.
+  std::uint64_t get_load_revision() const { return load_revision_; }
+  /// The tiles that have had a load, and that the region publishes, in order of their first load.
+  std::span<const TileAccount* const> get_own_accounts() const { return own_accounts_; }
+
+  /// Adds `load` for `sign` 1, and removes it for -1.
+  void update_load(const AdmissionLoad& load, int sign);
+  /// Call after the layout of regions can have changed.
+  void update_cell_division();
+
+  /// The methods below require a complete window. `survey` is null, or the result of
+  /// `survey_requests` for `load`. With `keeps_load` it adds an admitted load.
+  Evaluation evaluate_request(const AdmissionLoad& load, const Survey* survey, bool keeps_load);
+  /// `loads` are in distinct tiles, and have not been added.
+  std::vector<Survey> survey_requests(std::span<const AdmissionLoad> loads);
+  /// Calls `Reservations::continue_scan` for a request that has not been added.
+  void continue_scan(const AdmissionLoad& load);
+
+  LinkOutlook get_link_outlook(const AdmissionLoad& load, int cell_count);
+  double count_spare_users(const AdmissionLoad& load);
+
+ private:
+  bool publishes_tile(TileId tile) const;
+  /// Returns true if `load` is stationary, and its cell carries all such users of its tile.
+  bool update_demand(TileAccount& account, const AdmissionLoad& load, int sign);
+  void handle_load_change(TileAccount& account, int sign);
+  Evaluation evaluate_minimum(TileAccount& account, const AdmissionLoad& load,
+                              const Survey* survey);
+  Evaluation evaluate_best_effort(TileAccount& account, const AdmissionLoad& load, bool fits_cell,
+                                  const Survey* survey);
+  bool fits_link_limit(const TileAccount& account, const AdmissionLoad& load) const;
+
+  const Network& network_;
+  std::optional<RegionId> region_;
+  UnitCosts unit_costs_;
+  Reservations reservations_;
+  CellBudgets cell_budgets_{network_, region_};
+  std::vector<const TileAccount*> own_accounts_;
+  std::uint64_t load_revision_ = 0;
+  int user_count_ = 0;
+  int peak_user_count_ = 0;  ///< Since the last mass release.
+};
+
+}  // namespace skylease::forecast

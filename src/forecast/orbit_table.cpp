@@ -1,0 +1,123 @@
+#include "forecast/orbit_table.hpp"
+
+#include "core/work.hpp"
+
+namespace skylease::forecast {
+namespace {
+
+constexpr std::uint32_t sector_count = tile_count / tiles_per_group / groups_per_sector;
+
+void visit_set_bits(const boost::dynamic_bitset<>& bits, const auto& visit) {
+  for (std::size_t index = bits.find_first(); index < bits.size(); index = bits.find_next(index))
+    visit(index);
+}
+
+}  // namespace
+
+void OrbitTable::set_range(Epoch start_epoch, Epoch end_epoch, Epoch interval_epochs) {
+  start_epoch_ = start_epoch;
+  end_epoch_ = std::max(start_epoch, end_epoch);
+  interval_epochs_ = interval_epochs;
+  const Epoch arc_count =
+      (end_epoch_ - start_epoch + 2 * interval_epochs - 1) / (2 * interval_epochs);
+  sample_count_ = arc_count > 0 ? 2 * arc_count + 1 : 0;
+  samples_.erase(samples_.begin(), std::ranges::find(samples_, start_epoch, &Sample::epoch));
+  samples_.resize(std::min(samples_.size(), sample_count_));
+  candidates_by_sector_ = std::vector<Memo<Candidates>>(sector_count);
+  ++revision_;
+}
+
+std::size_t OrbitTable::add_samples(std::size_t max_count, const Workers& workers) {
+  const std::size_t first_index = samples_.size();
+  const std::size_t count = std::min(max_count, sample_count_ - first_index);
+  samples_.resize(first_index + count);
+  workers.run_tasks(count, network_.satellites.size(), [&](std::size_t offset) {
+    const std::size_t index = first_index + offset;
+    samples_[index] = compute_sample(start_epoch_ + static_cast<Epoch>(index) * interval_epochs_);
+  });
+  return count;
+}
+
+OrbitTable::Sample OrbitTable::compute_sample(Epoch epoch) const {
+  Sample sample{epoch, std::vector<FloatFootprint>(network_.satellites.size())};
+  double max_radius_km = 0;
+  double min_cosine = 1;
+  for (std::size_t index = 0; index < sample.footprints.size(); ++index) {
+    const auto frame =
+        compute_orbit_frame(network_, network_.get_satellite_id(index), get_epoch_start(epoch));
+    if (!frame) continue;
+    sample.footprints[index] = FloatFootprint(*frame);
+    max_radius_km = std::max(max_radius_km, frame->radius_km);
+    min_cosine = std::min(min_cosine, frame->cos_footprint_angle);
+  }
+  const auto get_margin = [&](double distance_km) {
+    return max_radius_km * earth_radius_km *
+           (min_cosine - std::cos(std::acos(min_cosine) + distance_km / earth_radius_km));
+  };
+  sample.group_margin = get_margin(max_tile_group_radius_km);
+  sample.sector_margin = get_margin(max_tile_group_radius_km + max_group_offset_km);
+  return sample;
+}
+
+inline ArcClearances OrbitTable::get_clearances(std::size_t arc_index, std::size_t satellite,
+                                                const FloatPoint& point) const {
+  const auto get_clearance = [&](std::size_t offset) {
+    return samples_[2 * arc_index + offset].footprints[satellite].get_clearance(point);
+  };
+  return {get_clearance(0), get_clearance(1), get_clearance(2)};
+}
+
+const OrbitTable::Candidates& OrbitTable::find_candidates(std::uint32_t group) const {
+  const std::uint32_t sector = group / groups_per_sector;
+  return candidates_by_sector_[sector].get_value([&] {
+    const FloatPoint centre = to_floats(get_sector_centre(sector));
+    Candidates candidates(samples_.size() / 2, boost::dynamic_bitset<>(network_.satellites.size()));
+    for (std::size_t arc_index = 0; arc_index < candidates.size(); ++arc_index) {
+      const auto arc = std::span(samples_).subspan(2 * arc_index, 3);
+      const double margin =
+          std::max({arc[0].sector_margin, arc[1].sector_margin, arc[2].sector_margin});
+      for (std::size_t satellite = 0; satellite < network_.satellites.size(); ++satellite) {
+        if (get_max_clearance(get_clearances(arc_index, satellite, centre)) >= -margin &&
+            std::ranges::all_of(
+                arc, [&](const Sample& sample) { return sample.footprints[satellite].is_valid(); }))
+          candidates[arc_index].set(satellite);
+      }
+    }
+    return candidates;
+  });
+}
+
+std::vector<Pass> OrbitTable::list_passes(const Vec3& point) const {
+  const Candidates& candidates = find_candidates(get_tile_group(get_tile(point)));
+  const FloatPoint position = to_floats(point);
+  std::vector<Pass> passes;
+  for (std::size_t arc_index = 0; arc_index < candidates.size(); ++arc_index) {
+    const Arc arc{samples_[2 * arc_index + 1].epoch, interval_epochs_};
+    visit_set_bits(candidates[arc_index], [&](std::size_t satellite) {
+      const ArcClearances clearances = get_clearances(arc_index, satellite, position);
+      if (get_max_clearance(clearances) < 0) return;
+      if (const auto pass = find_pass(network_, satellite, arc, clearances))
+        passes.push_back(*pass);
+    });
+  }
+  // With its share of the search, and of the sorting in a `PassSchedule`.
+  charge_work(Work::satellite_test, 8 * passes.size());
+  return passes;
+}
+
+std::vector<AccessNodeId> OrbitTable::find_satellites(std::uint32_t group, Epoch epoch) const {
+  const Candidates& candidates = find_candidates(group);
+  const std::size_t index = (epoch - start_epoch_) / interval_epochs_;
+  const Sample& sample = samples_[index];
+  const FloatPoint centre = to_floats(get_tile_group_centre(group));
+  std::vector<AccessNodeId> satellites;
+  visit_set_bits(candidates[std::min(index / 2, candidates.size() - 1)],
+                 [&](std::size_t satellite) {
+                   if (sample.footprints[satellite].get_clearance(centre) >= -sample.group_margin &&
+                       network_.satellites[satellite].lifetime.contains(epoch))
+                     satellites.push_back(network_.get_satellite_id(satellite));
+                 });
+  return satellites;
+}
+
+}  // namespace skylease::forecast

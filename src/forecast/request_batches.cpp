@@ -1,0 +1,106 @@
+#include "forecast/request_batches.hpp"
+
+#include <queue>
+
+namespace skylease::forecast {
+namespace {
+
+/// Keeps the links of one round of surveys in the processor's cache.
+constexpr std::size_t max_survey_count = 256;
+/// In links. A few tenths of a second.
+constexpr std::size_t max_work_per_call = 8'000'000;
+
+}  // namespace
+
+class RequestBatches::Batch {
+ public:
+  Batch(Evaluator& evaluator, std::span<const AdmissionLoad> loads)
+      : evaluator_(evaluator),
+        loads_(loads),
+        verdicts_(loads.size()),
+        next_indexes_(loads.size(), loads.size()),
+        chain_positions_(loads.size()) {
+    for (std::size_t index = 0; index < loads.size(); ++index) {
+      if (const auto entry = chains_.find(loads[index].tile); entry != chains_.end()) {
+        next_indexes_[std::exchange(entry->second.last_index, index)] = index;
+        chain_positions_[index] = entry->second.length++;
+      } else if (!try_decide(index, nullptr)) {
+        chains_.emplace(loads[index].tile, Chain{index});
+      }
+    }
+  }
+
+  bool needs_surveys() const { return !survey_queue_.empty(); }
+  /// Surveys the tiles with the oldest requests, and decides what their quotas then cover. Returns
+  /// the work done, in links.
+  std::size_t run_surveys() {
+    std::vector<std::size_t> indexes;
+    std::vector<AdmissionLoad> loads;
+    for (; needs_surveys() && indexes.size() < max_survey_count; survey_queue_.pop())
+      loads.push_back(loads_[indexes.emplace_back(survey_queue_.top())]);
+    std::vector<Survey> surveys = evaluator_.survey_requests(loads);
+    for (std::size_t position = 0; position < indexes.size(); ++position) {
+      surveys[position].waiting_count =
+          chains_.at(loads[position].tile).length - chain_positions_[indexes[position]] - 1;
+      const Survey* survey = &surveys[position];
+      for (std::size_t index = indexes[position];
+           index < loads_.size() && try_decide(index, std::exchange(survey, nullptr));)
+        index = next_indexes_[index];
+    }
+    return sum_work(surveys);
+  }
+
+  /// The first undecided request of each tile that needs a scan.
+  std::span<const AdmissionLoad> get_scan_loads() const { return scan_loads_; }
+  std::vector<std::optional<AdmissionVerdict>> take_verdicts() { return std::move(verdicts_); }
+
+ private:
+  /// The requests of one tile, from the first that its quota did not decide.
+  struct Chain {
+    std::size_t last_index = 0;
+    std::uint32_t length = 1;
+  };
+
+  bool try_decide(std::size_t index, const Survey* survey) {
+    const auto [verdict, fit] =
+        evaluator_.evaluate_request(loads_[index], survey, /*keeps_load=*/true);
+    if (fit == Fit::needs_survey) survey_queue_.push(index);
+    if (fit == Fit::needs_scan) scan_loads_.push_back(loads_[index]);
+    verdicts_[index] = verdict;
+    return verdict.has_value();
+  }
+
+  Evaluator& evaluator_;
+  std::span<const AdmissionLoad> loads_;
+  std::vector<std::optional<AdmissionVerdict>> verdicts_;
+  boost::unordered_flat_map<TileId, Chain> chains_;
+  std::vector<std::uint32_t> next_indexes_;  ///< By request, in its chain, like the next.
+  std::vector<std::uint32_t> chain_positions_;
+  std::priority_queue<std::size_t, std::vector<std::size_t>, std::greater<>> survey_queue_;
+  std::vector<AdmissionLoad> scan_loads_;
+};
+
+std::vector<std::optional<AdmissionVerdict>> RequestBatches::admit_requests(
+    std::span<const AdmissionLoad> loads) {
+  Reservations& reservations = evaluator_.get_reservations();
+  if (reservations.is_rebuild_urgent()) reservations.continue_urgent_rebuild();
+  Batch batch(evaluator_, loads);
+  for (std::size_t work = 0; work < max_work_per_call && batch.needs_surveys();)
+    work += batch.run_surveys();
+  if (!batch.get_scan_loads().empty()) continue_scan(batch.get_scan_loads());
+  return batch.take_verdicts();
+}
+
+void RequestBatches::continue_scan(std::span<const AdmissionLoad> waiting_loads) {
+  if (!evaluator_.get_reservations().is_scanning()) {
+    // The heaviest tile is the best centre of an area.
+    scanned_load_ = *std::ranges::min_element(waiting_loads, {}, [&](const AdmissionLoad& load) {
+      return std::pair(last_scans_[get_sector(load.tile)],
+                       -evaluator_.find_account(load.tile).get_required(Constraint::minimums));
+    });
+    last_scans_[get_sector(scanned_load_.tile)] = ++scan_count_;
+  }
+  evaluator_.continue_scan(scanned_load_);
+}
+
+}  // namespace skylease::forecast

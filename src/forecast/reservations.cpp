@@ -1,0 +1,257 @@
+#include "forecast/reservations.hpp"
+
+#include <utility>
+
+namespace skylease::forecast {
+namespace {
+
+/// A tile that was found full refuses without another survey for this long.
+constexpr Epoch refusal_lifetime_epochs = 20;
+/// Unreserved load nearby may be this fraction of a tile's spare capacity. A neighbour shares only
+/// some of the tile's beams, but takes failure headroom from them too.
+constexpr double tolerated_backlog_fraction = 1.0 / 3;
+/// Work is counted in links, because time would make the forecast non-deterministic.
+constexpr std::size_t max_work_per_epoch = 8000;
+/// Applies per area in which minimums are refused: rebuilds also rebalance the ledgers, which frees
+/// capacity.
+constexpr std::size_t extra_work_per_overloaded_epoch = 24'000;
+/// A survey stays valid while tiles in reach have reserved at most this fraction of its spare
+/// capacity. They can have taken a few times as much of it.
+constexpr double tolerated_growth_fraction = 1.0 / 64;
+constexpr std::size_t max_request_work = 50'000;
+constexpr std::size_t max_work_scale = 16;
+/// How much more work parallel workers do in one step.
+constexpr std::size_t parallel_step_factor = 8;
+constexpr std::size_t max_serial_survey_count = 8;
+
+}  // namespace
+
+Reservations::Reservations(const Network& network, const Tunables& tunables,
+                           const ForecastHorizon& horizon, bool is_whole_network)
+    : network_(network),
+      is_whole_network_(is_whole_network),
+      beam_reach_(network),
+      window_(network, horizon, Workers(is_whole_network)),
+      has_dense_sky_(beam_reach_.get_mean_satellites_in_view() >
+                     tunables.load_limits.dense_sky_satellite_count),
+      surveyor_(window_, has_dense_sky_),
+      accounts_(/*counts_floors=*/!is_whole_network) {}
+
+std::size_t Reservations::get_work_scale() const {
+  return is_whole_network_ ? std::clamp<std::size_t>(network_.regions.size(), 1, max_work_scale)
+                           : 1;
+}
+
+std::size_t Reservations::get_max_survey_count() const {
+  return max_serial_survey_count * (is_whole_network_ ? parallel_step_factor : 1);
+}
+
+ForecastWindow::Change Reservations::advance_window(Epoch epoch) {
+  using Change = ForecastWindow::Change;
+  if (window_.is_outdated()) {
+    is_window_complete_ = false;
+    beam_reach_.handle_network_change();
+  }
+  if (epoch <= epoch_ && is_window_complete_) return Change::none;
+  epoch_ = std::max(epoch_, epoch);
+  const Change change = window_.advance_to(epoch_);
+  is_window_complete_ = change != Change::restarting;
+  if (change != Change::none) local_sampler_.clear();
+  if (change == Change::rolled) rebuilds_.handle_roll();
+  if (change == Change::restarted) {
+    rebuilds_.cancel_cycle();
+    for (TileAccount& account : accounts_) {
+      account.quotas = {};
+      account.awaits_scan = false;
+      account.tight_instants_epoch = std::numeric_limits<Epoch>::min();
+      handle_demand_change(account);
+    }
+  }
+  return change;
+}
+
+void Reservations::handle_demand_change(const TileAccount& account) {
+  rebuilds_.handle_demand_change();
+  const double shortfall = account.get_shortfall();
+  backlog_.update_entry({account.centre, static_cast<float>(shortfall), account.index});
+  backlog_revision_ += shortfall > 0 && account.get_required(Constraint::minimums) >
+                                            account.get_quota(Constraint::minimums).reserved;
+}
+
+void Reservations::run_background_work() {
+  growths_.clear();
+  const std::size_t base_work = get_work_scale() * max_work_per_epoch;
+  std::size_t work = 0;
+  while (work < base_work / 2 && !backlog_.is_empty())
+    work += reserve_unconditionally(backlog_.get_next_accounts(get_work_scale()));
+  // One survey can exceed the budget in a large constellation, and must not starve the rebuild.
+  work = std::min(work, base_work / 2);
+  std::erase_if(overload_end_epochs_, [&](const auto& entry) { return entry.second <= epoch_; });
+  rebuilds_.continue_cycle(
+      epoch_, base_work - work + extra_work_per_overloaded_epoch * overload_end_epochs_.size());
+}
+
+void Reservations::continue_urgent_rebuild() {
+  rebuilds_.continue_cycle(epoch_,
+                           max_request_work * (is_whole_network_ ? 16 * parallel_step_factor : 1));
+}
+
+void Reservations::handle_mass_release() {
+  rebuilds_.handle_mass_release();
+  for (TileAccount& account : accounts_) {
+    for (Quota& quota : account.quotas) quota.may_have_room = true;
+  }
+}
+
+std::vector<Survey> Reservations::survey_tiles(std::span<TileAccount* const> accounts) {
+  growths_.clear();
+  return surveyor_.survey_tiles(accounts, epoch_);
+}
+
+void Reservations::update_limits(const Survey& survey) {
+  const TileAccount& account = *survey.account;
+  double nearby_load = 0;
+  for (const auto& [centre, load] : std::span(growths_).subspan(survey.growth_index)) {
+    if (beam_reach_.can_share_beam(centre, account.centre)) nearby_load += load;
+  }
+  const double spare_load = std::ranges::min(survey.free_capacities) - account.get_shortfall();
+  const bool is_current = nearby_load == 0 || nearby_load <= tolerated_growth_fraction * spare_load;
+  surveyor_.update_limits(
+      survey, is_current ? survey.free_capacities : find_free_capacities(survey), epoch_);
+}
+
+std::optional<Fit> Reservations::test_quota(TileAccount& account, Constraint constraint,
+                                            const SatelliteLoad& load) {
+  const Quota& quota = account.get_quota(constraint);
+  if (quota.survey_epoch < window_.get_start_epoch()) return std::nullopt;
+  const double required = account.get_required(constraint, load);
+  // Moves, and loads that other regions report, can have taken the capacity of an unused quota.
+  if (quota.is_verified && required <= std::min(quota.reserved, quota.limit) &&
+      (constraint == Constraint::floors ||
+       std::exchange(account.backlog_revision, backlog_revision_) == backlog_revision_ ||
+       !reserve_for_competitors(account, load)))
+    return Fit::fits;
+  if (required > quota.limit && !quota.may_have_room &&
+      epoch_ < quota.survey_epoch + refusal_lifetime_epochs)
+    return Fit::exceeds_limit;
+  if (constraint == Constraint::minimums && account.awaits_scan && needs_scan(account))
+    return Fit::needs_scan;
+  return std::nullopt;
+}
+
+Fit Reservations::try_reserve(TileAccount& account, Constraint constraint, const Survey* survey) {
+  const SatelliteLoad load = account.demand.get_satellite_load();
+  if (survey == nullptr) return test_quota(account, constraint, load).value_or(Fit::needs_survey);
+  // Another tile's admission can have displaced minimums from a cell.
+  if (load.has_minimums() && !survey->has_minimums) return Fit::needs_survey;
+  for (Quota& each : account.quotas) each.is_verified = false;
+  account.awaits_scan = false;
+  update_limits(*survey);
+  Quota& quota = account.quotas[to_index(constraint)];
+  quota.may_have_room = false;
+  const bool uses_scans = constraint == Constraint::minimums;
+  const bool lacks_samples = uses_scans && needs_scan(account);
+  if (lacks_samples) local_sampler_.apply_scanned_limit(account);
+  if (account.get_required(constraint, load) > quota.limit) {
+    if (uses_scans && !lacks_samples) local_sampler_.record_refusal(account);
+    handle_refusal(account, constraint);
+    return Fit::exceeds_limit;
+  }
+  if (reserve_for_competitors(account, load)) return Fit::needs_survey;
+  account.awaits_scan = lacks_samples;
+  if (lacks_samples) return Fit::needs_scan;
+  // Only a refusal after a survey reclaims released quota.
+  quota.may_have_room = true;
+  account.quotas[to_index(Constraint::floors)].is_verified = true;
+  account.quotas[to_index(Constraint::minimums)].is_verified = uses_scans || !needs_scan(account);
+  grow_surveyed_quotas(*survey);
+  return Fit::fits;
+}
+
+void Reservations::handle_refusal(const TileAccount& account, Constraint constraint) {
+  if (constraint == Constraint::minimums &&
+      account.get_quota(constraint).limit < account.outlook.surviving_capacity) {
+    overload_end_epochs_[is_whole_network_ ? get_sector(account.tile) : 0] =
+        epoch_ + refusal_lifetime_epochs;
+  }
+  rebuilds_.handle_refusal(beam_reach_, account, constraint, epoch_);
+}
+
+bool Reservations::needs_scan(const TileAccount& account) const {
+  return !has_dense_sky_ && local_sampler_.needs_samples(account);
+}
+
+void Reservations::continue_scan(const TileAccount& account) {
+  local_sampler_.continue_sampling(
+      account, epoch_, max_request_work * (is_whole_network_ ? parallel_step_factor : 1));
+}
+
+bool Reservations::reserve_for_competitors(const TileAccount& account, const SatelliteLoad& load) {
+  if (backlog_.is_empty()) return false;
+  double spare_units = std::numeric_limits<double>::max();
+  for (const Constraint constraint : all_constraints) {
+    if (const double required = account.get_required(constraint, load); required > 0)
+      spare_units = std::min(spare_units, account.get_quota(constraint).limit - required);
+  }
+  std::vector<std::uint32_t> competitors = backlog_.find_competitors(
+      beam_reach_, account.index, account.centre, spare_units * tolerated_backlog_fraction);
+  competitors.resize(std::min(competitors.size(), get_max_survey_count()));
+  reserve_unconditionally(competitors);
+  return !competitors.empty();
+}
+
+std::size_t Reservations::reserve_unconditionally(std::span<const std::uint32_t> account_indexes) {
+  std::vector<TileAccount*> accounts(account_indexes.size());
+  std::ranges::transform(account_indexes, accounts.begin(),
+                         [&](std::uint32_t index) { return &accounts_[index]; });
+  std::vector<Survey> surveys = surveyor_.survey_tiles(accounts, epoch_);
+  const std::size_t growth_index = growths_.size();
+  for (Survey& survey : surveys) {
+    survey.growth_index = growth_index;
+    TileAccount& account = *survey.account;
+    update_limits(survey);
+    // Other tiles can be in the backlog too, so the survey can have overstated the free capacity.
+    for (Quota& quota : account.quotas) quota.is_verified = false;
+    grow_surveyed_quotas(survey);
+    if (account.get_quota(Constraint::minimums).overdraft == 0) continue;
+    for (TileAccount* other :
+         accounts_.find_accounts_within(account.centre, beam_reach_.get_max_beam_diameter_km())) {
+      Quota& quota = other->quotas[to_index(Constraint::minimums)];
+      quota.is_verified = false;
+      quota.shares_overdraft = true;
+    }
+  }
+  return sum_work(surveys);
+}
+
+void Reservations::grow_surveyed_quotas(const Survey& survey) {
+  const Quota& quota = survey.account->get_quota(Constraint::minimums);
+  const double previous_reserved = quota.reserved;
+  growths_.push_back({survey.account->centre, grow_quotas(survey)});
+  local_sampler_.record_growth(*survey.account, quota.reserved - previous_reserved);
+  handle_demand_change(*survey.account);
+}
+
+void Reservations::reserve_backlog() {
+  while (!backlog_.is_empty())
+    reserve_unconditionally(backlog_.get_next_accounts(get_max_survey_count()));
+}
+
+void Reservations::refresh_account(TileAccount& account, bool needs_own_search) {
+  growths_.clear();
+  update_limits(surveyor_.survey_tiles(std::array{&account}, epoch_, needs_own_search).front());
+}
+
+ShortfallSearch Reservations::make_shortfall_search(bool tolerates_error) {
+  return {network_,
+          beam_reach_,
+          window_,
+          accounts_,
+          has_dense_sky_,
+          tolerates_error,
+          [this](std::uint32_t index) {
+            return reserve_unconditionally({&index, 1});
+          }};
+}
+
+}  // namespace skylease::forecast

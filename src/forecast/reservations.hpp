@@ -1,0 +1,94 @@
+// Reserves the capacity of satellites for the demands of tiles.
+#pragma once
+
+#include "forecast/backlog.hpp"
+#include "forecast/local_sampler.hpp"
+#include "forecast/rebuild_cycle.hpp"
+#include "forecast/shortfall_search.hpp"
+#include "forecast/surveyor.hpp"
+
+namespace skylease::forecast {
+
+enum class Fit : std::uint8_t { fits, exceeds_limit, needs_survey, needs_scan };
+
+class Reservations {
+ public:
+  /// With `is_whole_network` it ignores best effort, uses threads, and has work budgets per area.
+  Reservations(const Network& network, const Tunables& tunables, const ForecastHorizon& horizon,
+               bool is_whole_network);
+
+  AccountTable& get_accounts() { return accounts_; }
+  ForecastWindow& get_window() { return window_; }
+  BeamReach& get_beam_reach() { return beam_reach_; }
+  bool has_dense_sky() const { return has_dense_sky_; }
+  Epoch get_epoch() const { return epoch_; }
+  bool is_window_complete() const { return is_window_complete_; }
+  /// The factor by which background work exceeds that of one region.
+  std::size_t get_work_scale() const;
+
+  /// The methods below, but `handle_demand_change`, require a complete window.
+  ForecastWindow::Change advance_window(Epoch epoch);
+  void handle_demand_change(const TileAccount& account);
+  /// Makes the next request in each full tile survey it again.
+  void handle_mass_release();
+  /// Does one epoch's work on the backlog and on rebuilds.
+  void run_background_work();
+  /// While this is true, released capacity may be missing from the ledgers.
+  bool is_rebuild_urgent() const { return rebuilds_.is_urgent(); }
+  void continue_urgent_rebuild();
+
+  /// It ends the validity of earlier surveys.
+  std::vector<Survey> survey_tiles(std::span<TileAccount* const> accounts);
+  /// If the demand of `account` fits under `constraint`, its quota then covers the demand. `survey`
+  /// is null, or of `account` with about this demand.
+  Fit try_reserve(TileAccount& account, Constraint constraint, const Survey* survey);
+  /// Works on the local samples that `account` lacks, or on an unfinished scan, for a bounded time.
+  /// It ends the validity of surveys.
+  void continue_scan(const TileAccount& account);
+  bool is_scanning() const { return local_sampler_.is_scanning(); }
+
+  /// The work is unbounded.
+  void reserve_backlog();
+  /// Updates the outlook and the limits. See `TileSurveyor::survey_tiles`.
+  void refresh_account(TileAccount& account, bool needs_own_search);
+  ShortfallSearch make_shortfall_search(bool tolerates_error);
+
+ private:
+  struct Growth {
+    Vec3 centre;
+    double load = 0;
+  };
+
+  /// Also counts the quotas that other tiles have reserved since `survey`.
+  void update_limits(const Survey& survey);
+  std::optional<Fit> test_quota(TileAccount& account, Constraint constraint,
+                                const SatelliteLoad& load);
+  void handle_refusal(const TileAccount& account, Constraint constraint);
+  bool needs_scan(const TileAccount& account) const;
+  /// Reserves for a bounded part of the nearby backlog that could change the surveyed tile's
+  /// answer. Returns true if there was any.
+  bool reserve_for_competitors(const TileAccount& account, const SatelliteLoad& load);
+  /// Returns the work done, in links.
+  std::size_t reserve_unconditionally(std::span<const std::uint32_t> account_indexes);
+  void grow_surveyed_quotas(const Survey& survey);
+  std::size_t get_max_survey_count() const;
+
+  const Network& network_;
+  bool is_whole_network_;
+  BeamReach beam_reach_;
+  ForecastWindow window_;
+  bool has_dense_sky_;
+  TileSurveyor surveyor_;
+  AccountTable accounts_;
+  std::vector<Growth> growths_;  ///< Since the oldest valid survey.
+  Backlog backlog_;
+  std::uint64_t backlog_revision_ = 0;  ///< Counts the minimums that have exceeded their quota.
+  LocalSampler local_sampler_{network_, beam_reach_, window_, accounts_};
+  RebuildCycle rebuilds_{window_, accounts_};
+  /// By sector, until when it counts as overloaded.
+  std::map<std::uint32_t, Epoch> overload_end_epochs_;
+  Epoch epoch_ = std::numeric_limits<Epoch>::min();
+  bool is_window_complete_ = false;
+};
+
+}  // namespace skylease::forecast

@@ -1,0 +1,407 @@
+#include "forecast/surveyor.hpp"
+
+#include <utility>
+
+namespace skylease::forecast {
+namespace {
+
+using InstantLinks = std::span<const std::vector<TileLink>>;
+
+constexpr double infinity = std::numeric_limits<double>::infinity();
+
+/// The tightest instants are searched for a tile that is heavy, or that sees at most this many
+/// satellites at a sample.
+constexpr std::size_t sparse_satellite_count = 4;
+/// For other tiles, the assumed capacity of the orbit's tightest instant over that of the tightest
+/// sample. The centre of their tile group stands for them in the later orbits.
+constexpr double default_derating = 0.9;
+/// Above this many satellites in view, the later orbits differ from the first by about the same
+/// factor in a whole sector.
+constexpr std::size_t dense_satellite_count = 32;
+/// That factor errs by a few percent, which the forecast of a wide area leaves free. It does not
+/// apply to a tile whose own minimums take this fraction of its capacity.
+constexpr double concentrated_load_fraction = 0.1;
+/// A search costs about as much as this many links per satellite of the network.
+constexpr std::size_t search_work_factor = 6;
+
+constexpr double contended_fraction = 0.5;
+
+Efficiency get_efficiency(const UnitProfile& profile, double derating = 1) {
+  Efficiency efficiency{};
+  std::ranges::transform(profile, efficiency.begin(), [&](double units) {
+    return static_cast<float>(units > 0 && profile[reference_bin] > 0
+                                  ? derating * profile[reference_bin] / units
+                                  : derating);
+  });
+  return efficiency;
+}
+
+/// Returns infinity if no instant is covered.
+double find_tightest_capacity(InstantLinks instants, const Efficiency& efficiency,
+                              Constraint constraint) {
+  double tightest = infinity;
+  for (const TileLinks links : instants) {
+    if (!links.empty()) {
+      tightest = std::min(tightest, get_empty_capacity(links, efficiency, constraint));
+    }
+  }
+  return tightest;
+}
+
+/// Returns the least capacity after a failure, and its instant. Requires an instant.
+std::pair<double, TightestInstant> find_tightest_instant(const TightInstants& instants,
+                                                         const Efficiency& efficiency) {
+  std::pair<double, TightestInstant> tightest{infinity, {}};
+  for (std::size_t index = 0; index < instants.links.size(); ++index) {
+    const TileLinks links = instants.links[index];
+    const double capacity = get_empty_capacity(links, efficiency, Constraint::minimums);
+    if (capacity < tightest.first) tightest = {capacity, {instants.epochs[index], links.size()}};
+  }
+  return tightest;
+}
+
+void merge_into_outlook(TileLinks links, Outlook& outlook) {
+  constexpr double no_link_snr_db = -100;
+  outlook.min_satellite_count = std::min(outlook.min_satellite_count, links.size());
+  std::array<double, max_links_per_user + 1> best_snrs_db{};
+  best_snrs_db.fill(no_link_snr_db);
+  for (const TileLink& link : links) {
+    double snr_db = get_bin_snr_db(link.snr_bin);
+    if (snr_db <= best_snrs_db.back()) continue;
+    for (double& best_db : best_snrs_db) {
+      const double lower_db = std::min(best_db, snr_db);
+      best_db = std::max(best_db, snr_db);
+      snr_db = lower_db;
+    }
+  }
+  const int failed_count = links.size() > 1 ? 1 : 0;
+  for (int rank = 0; !links.empty() && rank < max_links_per_user; ++rank) {
+    outlook.link_snrs_db[rank] =
+        std::min<float>(outlook.link_snrs_db[rank], best_snrs_db[failed_count + rank]);
+  }
+}
+
+/// `position` is in the group of `tile`.
+LinkLists find_regular_links(const ForecastWindow& window, TileId tile, const Vec3& position) {
+  LinkLists lists;
+  for (const RegularSample& sample : window.get_samples())
+    lists.add_list(
+        [&](std::vector<TileLink>& links) { sample.append_links(tile, position, links); });
+  return lists;
+}
+
+double find_free_capacity(const Survey& survey, Constraint constraint) {
+  const Efficiency& efficiency = survey.account->get_quota(constraint).efficiency;
+  double free_capacity = infinity;
+  for (const auto& [sample, links] : survey.instants) {
+    if (links.empty() || !sample->checks_constraint(constraint)) continue;
+    free_capacity = std::min(
+        free_capacity, sample->ledgers[to_index(constraint)].get_free_capacity(links, efficiency));
+  }
+  return free_capacity;
+}
+
+}  // namespace
+
+std::vector<Survey> TileSurveyor::survey_tiles(std::span<TileAccount* const> accounts, Epoch epoch,
+                                               bool needs_own_search) {
+  const std::uint32_t revision = window_.get_later_orbits().get_revision();
+  if (std::exchange(shared_revision_, revision) != revision) {
+    instants_by_group_.clear();
+    instants_by_sector_.clear();
+    centres_by_group_.clear();
+  }
+  if (std::exchange(centres_start_epoch_, window_.get_start_epoch()) != window_.get_start_epoch())
+    centres_by_group_.clear();
+  // The parallel tasks fill these entries, but insert none.
+  std::vector<Survey> surveys;
+  std::vector<TileId> tiles;
+  for (TileAccount* account : accounts) {
+    tiles.push_back(account->tile);
+    Survey& survey = surveys.emplace_back(
+        Survey{account, needs_own_search || account->demand.get_satellite_load().has_minimums()});
+    if (!survey.has_minimums) continue;
+    instants_by_group_.try_emplace(get_tile_group(account->tile));
+    centres_by_group_.try_emplace(get_tile_group(account->tile));
+    instants_by_sector_.try_emplace(get_sector(account->tile));
+    for (LocalArea& area : window_.get_areas()) {
+      if (area.contains(account->centre))
+        survey.areas.emplace_back(&area, &area.links_by_tile[account->tile]);
+    }
+  }
+  window_.add_tiles(tiles);
+  // Adjacent tiles read the same frames and ledger entries.
+  std::vector<Survey*> sorted_surveys(surveys.size());
+  std::ranges::transform(surveys, sorted_surveys.begin(), [](Survey& survey) { return &survey; });
+  std::ranges::sort(sorted_surveys, {}, [](const Survey* survey) { return survey->account->tile; });
+  window_.get_workers().run_tasks(
+      surveys.size(), search_work_factor * window_.get_satellite_count(), [&](std::size_t index) {
+        Survey& survey = *sorted_surveys[index];
+        find_links(survey);
+        survey_floors(survey, epoch);
+        if (survey.has_minimums) survey_minimums(survey, epoch, needs_own_search);
+        survey.free_capacities = find_free_capacities(survey);
+      });
+  return surveys;
+}
+
+void TileSurveyor::find_links(Survey& survey) const {
+  const TileAccount& account = *survey.account;
+  survey.regular_links = find_regular_links(window_, account.tile, account.centre);
+  const auto add_instants = [&](auto& samples, const LinkLists& links) {
+    for (std::size_t index = 0; index < samples.size(); ++index) {
+      survey.instants.push_back({&samples[index], links.get_list(index)});
+      survey.work += 1 + links.get_list(index).size();
+    }
+  };
+  add_instants(window_.get_samples(), survey.regular_links);
+  for (const auto& [area, links] : survey.areas) {
+    area->compute_links(account.centre, account.is_heavy(), *links);
+    add_instants(area->samples, *links);
+  }
+}
+
+void TileSurveyor::survey_floors(Survey& survey, Epoch epoch) const {
+  TileAccount& account = *survey.account;
+  account.is_covered = std::ranges::any_of(
+      survey.instants, [](const Survey::Instant& instant) { return !instant.links.empty(); });
+  const bool is_sampled = account.is_covered;
+  if (!is_sampled) {
+    // A short pass can lie between two samples.
+    survey.work += refresh_tight_instants(account, epoch);
+    account.is_covered = !account.tight_instants.links.empty();
+  }
+  if (!account.counts_floors) return;
+  const auto& [minimum_profile, best_effort_profile] = account.demand.get_profiles();
+  UnitProfile profile{};
+  std::ranges::transform(minimum_profile, best_effort_profile, profile.begin(), std::plus{});
+  Efficiency& efficiency = account.quotas[to_index(Constraint::floors)].efficiency;
+  efficiency = get_efficiency(profile);
+  double& capacity = survey.sampled_capacities[to_index(Constraint::floors)];
+  capacity = is_sampled ? infinity
+                        : find_tightest_capacity(account.tight_instants.links, efficiency,
+                                                 Constraint::floors);
+  for (const auto& [sample, links] : std::span(survey.instants).first(regular_sample_count)) {
+    if (!links.empty())
+      capacity = std::min(capacity, get_empty_capacity(links, efficiency, Constraint::floors));
+  }
+}
+
+void TileSurveyor::survey_minimums(Survey& survey, Epoch epoch, bool needs_own_search) const {
+  TileAccount& account = *survey.account;
+  Outlook& outlook = account.outlook;
+  if (!account.is_covered) {
+    outlook = {.sparsest_epoch = epoch};
+    return;
+  }
+  outlook.min_satellite_count = std::numeric_limits<std::size_t>::max();
+  outlook.sparsest_epoch = epoch;
+  outlook.link_snrs_db.fill(std::numeric_limits<float>::max());
+  const UnitProfile& profile = account.demand.get_profiles().minimum;
+  const Efficiency efficiency = get_efficiency(profile);
+  double sampled = infinity;
+  double intact = infinity;
+  for (const auto& [sample, links] : survey.instants) {
+    if (!sample->is_local) merge_into_outlook(links, outlook);
+    if (links.empty()) continue;
+    intact = std::min(intact, get_empty_capacity(links, efficiency, Constraint::floors));
+    const double capacity = get_empty_capacity(links, efficiency, Constraint::minimums);
+    if (capacity >= sampled) continue;
+    sampled = capacity;
+    outlook.tightest = {sample->epoch, links.size()};
+  }
+  survey.sampled_capacities[to_index(Constraint::minimums)] = sampled;
+  double surviving = sampled;
+  const auto merge_instants = [&](const TightInstants& instants, bool is_own_search) {
+    if (instants.links.empty() && !instants.gap_epoch) return;
+    if (instants.get_min_satellite_count() <= outlook.min_satellite_count) {
+      outlook.min_satellite_count = instants.get_min_satellite_count();
+      outlook.sparsest_epoch = instants.find_sparsest_epoch();
+    }
+    for (std::size_t index = 0; index < instants.links.size(); ++index) {
+      const TileLinks links = instants.links[index];
+      merge_into_outlook(links, outlook);
+      const double capacity = get_empty_capacity(links, efficiency, Constraint::minimums);
+      if (capacity >= surviving) continue;
+      surviving = capacity;
+      outlook.tightest = {instants.epochs[index], links.size()};
+      if (is_own_search) add_surviving_links(links, account.limiting_links.emplace());
+    }
+    intact =
+        std::min(intact, find_tightest_capacity(instants.links, efficiency, Constraint::floors));
+  };
+  std::size_t& work = survey.work;
+  const SectorInstants* const sector =
+      needs_own_search || profile[reference_bin] >= concentrated_load_fraction * sampled
+          ? nullptr
+          : find_sector_instants(account, epoch, work);
+  const bool is_dense = is_derating_ && outlook.min_satellite_count > dense_satellite_count;
+  if (needs_own_search || outlook.min_satellite_count <= sparse_satellite_count ||
+      profile[reference_bin] >= heavy_load_fraction * sampled ||
+      (is_derating_ && outlook.is_contended && !is_dense) ||
+      (!sector && find_group_instants(account.tile, work).get_min_satellite_count() <=
+                      sparse_satellite_count)) {
+    if (!sector) {
+      work += refresh_later_instants(account);
+      merge_instants(account.later_instants, /*is_own_search=*/true);
+    }
+    work += refresh_tight_instants(account, epoch);
+    merge_instants(account.tight_instants, /*is_own_search=*/true);
+  } else {
+    const double derating = is_dense && outlook.is_contended
+                                ? find_group_derating(account.tile, efficiency, epoch, work)
+                                : default_derating;
+    surviving *= derating;
+    intact *= derating;
+    if (!sector) merge_instants(find_group_instants(account.tile, work), /*is_own_search=*/false);
+  }
+  if (sector) {
+    const auto [capacity, instant] = find_tightest_instant(sector->later, efficiency);
+    const double ratio = capacity / find_tightest_instant(sector->first, efficiency).first;
+    if (ratio < 1) outlook.tightest = instant;
+    surviving *= std::min(1.0, ratio);
+    intact *= std::min(1.0, ratio);
+  }
+  outlook.surviving_capacity = surviving;
+  outlook.surviving_fraction = surviving / intact;
+  account.quotas[to_index(Constraint::minimums)].efficiency =
+      is_derating_ && sampled < infinity ? get_efficiency(profile, surviving / sampled)
+                                         : efficiency;
+}
+
+void TileSurveyor::update_limits(const Survey& survey, const PerConstraint<double>& free_capacities,
+                                 Epoch epoch) const {
+  TileAccount& account = *survey.account;
+  const auto [sampled, floor_capacity] = survey.sampled_capacities;
+  Quota& floors = account.quotas[to_index(Constraint::floors)];
+  Quota& quota = account.quotas[to_index(Constraint::minimums)];
+  floors.survey_epoch = epoch;
+  if (survey.has_minimums) quota.survey_epoch = epoch;
+  if (!account.is_covered) {
+    floors.limit = quota.limit = 0;
+    return;
+  }
+  if (account.counts_floors)
+    floors.update_limit(floor_capacity, free_capacities[to_index(Constraint::floors)]);
+  if (!survey.has_minimums) return;
+  Outlook& outlook = account.outlook;
+  const double surviving = outlook.surviving_capacity;
+  const double free_capacity = free_capacities[to_index(Constraint::minimums)];
+  const double required = account.get_required(Constraint::minimums);
+  const double used_capacity = sampled < infinity ? sampled - free_capacity : quota.reserved;
+  outlook.is_contended =
+      used_capacity + std::max(0.0, required - quota.reserved) > contended_fraction * surviving;
+  // Only a scan can rank instants by capacity, and so tell which ones to ignore.
+  const bool trusts_samples = window_.get_horizon().ignored_time_share > 0 && !is_derating_ &&
+                              outlook.is_contended && sampled < infinity;
+  quota.update_limit(trusts_samples ? sampled : surviving, free_capacity);
+}
+
+std::size_t TileSurveyor::refresh_tight_instants(TileAccount& account, Epoch epoch) const {
+  if (account.tight_instants_epoch >= window_.get_start_epoch()) {
+    return 0;
+  }
+  account.tight_instants = window_.find_tight_instants(account.centre, epoch);
+  account.tight_instants_epoch = epoch;
+  return get_search_work(account.tight_instants);
+}
+
+std::size_t TileSurveyor::refresh_later_instants(TileAccount& account) const {
+  const OrbitTable& orbits = window_.get_later_orbits();
+  if (std::exchange(account.later_revision, orbits.get_revision()) == orbits.get_revision())
+    return 0;
+  account.later_instants = window_.find_later_tight_instants(account.centre);
+  return orbits.is_empty() ? 0 : get_search_work(account.later_instants);
+}
+
+const TileSurveyor::SectorInstants* TileSurveyor::find_sector_instants(const TileAccount& account,
+                                                                       Epoch epoch,
+                                                                       std::size_t& work) const {
+  if (!is_derating_ || account.outlook.min_satellite_count <= dense_satellite_count ||
+      window_.get_later_orbits().is_empty())
+    return nullptr;
+  const SectorInstants& sector = instants_by_sector_.at(get_sector(account.tile)).get_value([&] {
+    const Vec3 centre = get_sector_centre(get_sector(account.tile));
+    SectorInstants instants{window_.find_tight_instants(centre, epoch),
+                            window_.find_later_tight_instants(centre)};
+    work += get_search_work(instants.first) + get_search_work(instants.later);
+    return instants;
+  });
+  const bool stays_dense = !sector.first.links.empty() && !sector.later.links.empty() &&
+                           sector.later.get_min_satellite_count() > dense_satellite_count / 2;
+  return stays_dense ? &sector : nullptr;
+}
+
+const TightInstants& TileSurveyor::find_group_instants(TileId tile, std::size_t& work) const {
+  return instants_by_group_.at(get_tile_group(tile)).get_value([&] {
+    if (window_.get_later_orbits().is_empty()) return TightInstants{};
+    TightInstants instants =
+        window_.find_later_tight_instants(get_tile_group_centre(get_tile_group(tile)));
+    work += get_search_work(instants);
+    return instants;
+  });
+}
+
+double TileSurveyor::find_group_derating(TileId tile, const Efficiency& efficiency, Epoch epoch,
+                                         std::size_t& work) const {
+  const GroupCentre& group = centres_by_group_.at(get_tile_group(tile)).get_value([&] {
+    const Vec3 centre = get_tile_group_centre(get_tile_group(tile));
+    GroupCentre result{find_regular_links(window_, tile, centre),
+                       window_.find_tight_instants(centre, epoch)};
+    work += get_search_work(result.instants);
+    return result;
+  });
+  double sampled = infinity;
+  for (std::size_t index = 0; index < regular_sample_count; ++index) {
+    sampled = std::min(sampled, get_empty_capacity(group.sampled_links.get_list(index), efficiency,
+                                                   Constraint::minimums));
+  }
+  if (sampled == 0 || group.instants.links.empty()) return default_derating;
+  return std::min(1.0, find_tightest_instant(group.instants, efficiency).first / sampled);
+}
+
+std::size_t TileSurveyor::get_search_work(const TightInstants& instants) const {
+  return search_work_factor * window_.get_satellite_count() + frame_work * instants.frame_count;
+}
+
+PerConstraint<double> find_free_capacities(const Survey& survey) {
+  return {
+      survey.has_minimums ? find_free_capacity(survey, Constraint::minimums) : infinity,
+      survey.account->counts_floors ? find_free_capacity(survey, Constraint::floors) : infinity};
+}
+
+std::size_t sum_work(std::span<const Survey> surveys) {
+  std::size_t work = 0;
+  for (const Survey& survey : surveys) work += survey.work;
+  return work;
+}
+
+double grow_quotas(const Survey& survey) {
+  double max_growth = 0;
+  TileAccount& account = *survey.account;
+  const SatelliteLoad load = account.demand.get_satellite_load();
+  for (const Constraint constraint : all_constraints) {
+    Quota& quota = account.quotas[to_index(constraint)];
+    const double required = account.get_required(constraint, load);
+    if (required <= quota.reserved) {
+      continue;
+    }
+    const double waiting_load =
+        required * survey.waiting_count / std::max(1U, account.minimum_counts.total);
+    const double target =
+        quota.is_verified ? get_target_quota(required, quota.limit, waiting_load) : required;
+    for (const auto& [sample, links] : survey.instants) {
+      if (!sample->checks_constraint(constraint)) continue;
+      sample->ledgers[to_index(constraint)].reserve_load(links, quota.efficiency,
+                                                         target - quota.reserved);
+    }
+    for (const auto& [area, links] : survey.areas)
+      area->is_changed |= constraint == Constraint::minimums;
+    max_growth = std::max(max_growth, target - quota.reserved);
+    quota.reserved = target;
+    quota.overdraft = std::max(0.0, target - quota.limit);
+  }
+  return max_growth;
+}
+
+}  // namespace skylease::forecast

@@ -1,0 +1,92 @@
+// The slow path of admission: what a tile's beams carry, and how much of that is free.
+#pragma once
+
+#include "forecast/account.hpp"
+
+namespace skylease::forecast {
+
+/// A tile's links at every sample that applies to it. It is valid until the window's samples
+/// change.
+struct Survey {
+  struct Instant {
+    Sample* sample = nullptr;
+    TileLinks links;
+  };
+
+  TileAccount* account = nullptr;
+  bool has_minimums = false;
+  LinkLists regular_links;
+  std::vector<std::pair<LocalArea*, LinkLists*>> areas;
+  std::vector<Instant> instants;  ///< The regular samples come first.
+  /// The least capacities on empty beams at these instants; infinite if none is covered.
+  PerConstraint<double> sampled_capacities{};
+  PerConstraint<double> free_capacities{};  ///< In the ledgers, when they were last read.
+  /// The tile's further requests for minimums that the caller has.
+  std::size_t waiting_count = 0;
+  std::size_t growth_index = 0;  ///< The caller's count of reservations at that time.
+  std::size_t work = 0;          ///< In links. Only its sum over one call is deterministic.
+};
+
+class TileSurveyor {
+ public:
+  /// `is_derating` stands in for local samples: it charges minimums so much more that a tile's
+  /// tightest sample is as full as its tightest instant.
+  TileSurveyor(ForecastWindow& window, bool is_derating)
+      : window_(window), is_derating_(is_derating) {}
+
+  /// Finds the links of `accounts`, which are distinct, and updates their outlooks and
+  /// efficiencies. That writes no ledger, so the window's workers do it in parallel. With
+  /// `needs_own_search` it finds `outlook.tightest` exactly, however small the minimums are.
+  std::vector<Survey> survey_tiles(std::span<TileAccount* const> accounts, Epoch epoch,
+                                   bool needs_own_search = false);
+  /// Sets the limit of each surveyed constraint from `free_capacities`.
+  void update_limits(const Survey& survey, const PerConstraint<double>& free_capacities,
+                     Epoch epoch) const;
+
+ private:
+  /// At the centre of a sector under a dense sky.
+  struct SectorInstants {
+    TightInstants first;
+    TightInstants later;
+  };
+
+  /// At the centre of a tile group under a dense sky, in the first orbit.
+  struct GroupCentre {
+    LinkLists sampled_links;
+    TightInstants instants;
+  };
+
+  void find_links(Survey& survey) const;
+  void survey_floors(Survey& survey, Epoch epoch) const;
+  void survey_minimums(Survey& survey, Epoch epoch, bool needs_own_search) const;
+  std::size_t refresh_tight_instants(TileAccount& account, Epoch epoch) const;
+  std::size_t refresh_later_instants(TileAccount& account) const;
+  /// Returns null unless the sky of `account` is dense in the first orbit and in the later ones.
+  const SectorInstants* find_sector_instants(const TileAccount& account, Epoch epoch,
+                                             std::size_t& work) const;
+  /// Returns the tight instants of the later orbits at the centre of the group of `tile`.
+  const TightInstants& find_group_instants(TileId tile, std::size_t& work) const;
+  /// Returns the tightest capacity over the tightest sampled one at the centre of the group of
+  /// `tile`, in the first orbit.
+  double find_group_derating(TileId tile, const Efficiency& efficiency, Epoch epoch,
+                             std::size_t& work) const;
+  std::size_t get_search_work(const TightInstants& instants) const;
+
+  ForecastWindow& window_;
+  bool is_derating_;
+  std::map<std::uint32_t, Memo<TightInstants>> instants_by_group_;
+  std::map<std::uint32_t, Memo<SectorInstants>> instants_by_sector_;
+  std::uint32_t shared_revision_ = 0;  ///< Of the later orbits in which those were searched.
+  std::map<std::uint32_t, Memo<GroupCentre>> centres_by_group_;
+  Epoch centres_start_epoch_ = 0;  ///< Of the window in which those were searched.
+};
+
+/// Reads the ledgers.
+PerConstraint<double> find_free_capacities(const Survey& survey);
+std::size_t sum_work(std::span<const Survey> surveys);
+
+/// Raises the quotas of the surveyed tile to its demand, whether or not that fits. A verified quota
+/// also gets a chunk of the remaining capacity for later requests. Returns the greatest growth.
+double grow_quotas(const Survey& survey);
+
+}  // namespace skylease::forecast
