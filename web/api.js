@@ -14,6 +14,7 @@
  *   min_rate_users_served: number, gateway_count: number, down_nodes: string[],
  *   serving: boolean, reason: ?string, unknown_users: number, min_rate_users_unknown: number,
  *   has_complete_counts: boolean,
+ *   down_hosts: string[], has_registry_leader: ?boolean,
  *   network_version: string, is_partial: boolean, regions: RegionStatus[]}} Status
  * @typedef {{state: string, link_count: number, max_beam_load: number, position: ?Position,
  *   next_position: ?Position}} AccessNode

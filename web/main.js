@@ -70,12 +70,13 @@ class Dashboard {
   }
 
   async loadStatus() {
-    const [status, timeline, {faults}] =
+    const [status, timeline, {faults, unreachable_hosts: hostErrors}] =
       await Promise.all(["status", "timeline", "faults"].map(path => this.api.getJson(path)));
     const hasNewVersion = status.network_version !== this.network.version;
     if (this.hasBeenDisconnected || hasNewVersion) await this.reloadIfNetworkChanged();
     this.clock.addSample(status.time_s);
-    setText("faults-title", status.is_partial ? "Local faults" : "Faults");
+    const silentHosts = Object.keys(hostErrors).join(", ");
+    setText("faults-title", silentHosts ? `Faults, unknown on ${silentHosts}` : "Faults");
     this.map.downNodes = status.down_nodes;
     showSummary(status, this.map.nodes.access_nodes, timeline.seconds);
     showHealth(status, this.map.nodes.access_nodes, faults);

@@ -55,9 +55,6 @@ function countDownNodes(status, role) {
  * @param {Status} status @param {AccessNode[]} nodes @param {import("./api.js").Fault[]} faults
  */
 export function showHealth(status, nodes, faults) {
-  const [gatewayCount, controllerCount] =
-    ["gateway", "controller"].map(role => countDownNodes(status, role));
-  const hostCount = status.down_nodes.length - gatewayCount - controllerCount;
   const leaderlessCount = status.regions.filter(region => !region.has_leader).length;
   const unknownCount = status.min_rate_users_unknown;
   const unservedCount = status.min_rate_users - status.min_rate_users_served - unknownCount;
@@ -66,9 +63,11 @@ export function showHealth(status, nodes, faults) {
     "regions without a leader": leaderlessCount,
     "leaders that reach no gateway":
       status.regions.filter(region => region.has_gateway_contact === false).length,
-    "gateways down": gatewayCount,
-    "controllers down": controllerCount,
-    "terminal hosts down": hostCount,
+    "gateways down": countDownNodes(status, "gateway"),
+    "controllers down": countDownNodes(status, "controller"),
+    "terminal hosts down": countDownNodes(status, "terminal_host"),
+    "registry replicas down": countDownNodes(status, "registry"),
+    "API agents down": countDownNodes(status, "api_agent"),
     "access nodes down": nodes.filter(node => node.state === "down").length,
     "minimums unserved": unservedShare > MAX_HEALTHY_UNSERVED_SHARE ? unservedCount : 0,
     "minimums unknown": unservedShare > MAX_HEALTHY_UNSERVED_SHARE ? unknownCount : 0,
@@ -76,6 +75,9 @@ export function showHealth(status, nodes, faults) {
       status.regions.filter(region => region.has_spare_voter === false).length,
     "active faults": faults.filter(fault => fault.end_s === null).length,
   }).filter(([, count]) => count > 0).map(([label, count]) => `${label} ${formatCount(count)}`);
+  if (status.has_registry_leader === false) problems.unshift("the registry has no leader");
+  const downHosts = status.down_hosts.join(", ");
+  if (downHosts) problems.unshift(`hosts down (${downHosts})`);
   if (status.reason) problems.unshift(`not serving (${status.reason})`);
   const hasOutage = !status.serving || unservedShare > MAX_DEGRADED_UNSERVED_SHARE;
   const state = hasOutage ? "Outage" : problems.length > 0 ? "Degraded" : "Healthy";

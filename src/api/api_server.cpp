@@ -41,7 +41,8 @@ HttpLimits reserve_descriptors() {
 /// The routes and caches for one version of the deployment.
 struct Service {
   Service(const std::shared_ptr<runtime::ClusterControl>& control, const TokenStore& tokens,
-          WorkerPool& terminal_workers, LauncherStatistics& statistics, RouteWorkers& workers)
+          WorkerPool& terminal_workers, LauncherStatistics& statistics, RouteWorkers& workers,
+          const fs::path& state_directory)
       : view(control, statistics), router(tokens, workers) {
     router.add_async_route("GET", "/healthz",
                            [](const RouteRequest&, const HttpResponder& respond) {
@@ -52,9 +53,10 @@ struct Service {
       return make_json_response(router.list_routes());
     });
     for (const auto add_routes : {add_network_routes, add_status_routes, add_access_node_routes,
-                                  add_listing_routes, add_fault_routes, add_metrics_routes}) {
+                                  add_listing_routes, add_metrics_routes}) {
       add_routes(router, view);
     }
+    add_fault_routes(router, view, state_directory);
     add_terminal_routes(router, view, terminal_workers);
   }
 
@@ -70,7 +72,8 @@ class ApiServer {
   ApiServer& operator=(const ApiServer&) = delete;
   ~ApiServer();
 
-  void start_serving(const std::shared_ptr<runtime::ClusterControl>& control);
+  /// `is_lasting_host` is true for `up` with `--host`.
+  void start_serving(const std::shared_ptr<runtime::ClusterControl>& control, bool is_lasting_host);
   fs::path rotate_token(bool is_read_only, Duration grace_period);
 
  private:
@@ -82,6 +85,7 @@ class ApiServer {
   fs::path directory_;
   TokenStore tokens_;
   bool prints_token_;
+  bool is_lasting_host_ = false;
   std::string url_;
   std::vector<fs::path> created_paths_;
   std::shared_ptr<runtime::ClusterControl> control_;
@@ -112,8 +116,10 @@ ApiServer::~ApiServer() {
   for (const fs::path& path : created_paths_) fs::remove(path, ignored);
 }
 
-void ApiServer::start_serving(const std::shared_ptr<runtime::ClusterControl>& control) {
+void ApiServer::start_serving(const std::shared_ptr<runtime::ClusterControl>& control,
+                              bool is_lasting_host) {
   control_ = control;
+  is_lasting_host_ = is_lasting_host;
   statistics_.emplace(control->get_time());
   server_->start_serving(std::bind_front(&ApiServer::handle_request, this), reserve_descriptors());
   publish_endpoint();
@@ -127,8 +133,8 @@ fs::path ApiServer::rotate_token(bool is_read_only, Duration grace_period) {
 
 void ApiServer::handle_request(HttpRequest request, HttpResponder respond) {
   if (!service_ || service_->view.is_outdated())
-    service_ =
-        std::make_shared<Service>(control_, tokens_, terminal_workers_, *statistics_, workers_);
+    service_ = std::make_shared<Service>(control_, tokens_, terminal_workers_, *statistics_,
+                                         workers_, is_lasting_host_ ? directory_ : fs::path());
   // A pending request refers to its service, and so keeps it alive.
   const HttpResponder complete_request =
       [this, service = service_, respond = std::move(respond),
@@ -183,8 +189,9 @@ runtime::LaunchResult launch_with_api(const Deployment& deployment, runtime::Lau
   if (options.is_disabled) return runtime::launch_cluster(deployment, launch);
   ApiServer server(launch.output_directory, options);
   launch.rotate_token = std::bind_front(&ApiServer::rotate_token, &server);
-  launch.start_handler = [&server, next_handler = launch.start_handler](const auto& control) {
-    server.start_serving(control);
+  launch.start_handler = [&server, is_lasting_host = launch.state && launch.host,
+                          next_handler = launch.start_handler](const auto& control) {
+    server.start_serving(control, is_lasting_host);
     if (next_handler) next_handler(control);
   };
   return runtime::launch_cluster(deployment, launch);

@@ -274,7 +274,7 @@ paths:
     post:
       operationId: injectFault
       summary: Start a fault now
-      description: 409 if the selectors match no node in the cluster's current state.
+      description: 409 if the selectors match no node in the cluster's current state, and 503 if no target's machine answers.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/FaultRequest"}}}
@@ -285,9 +285,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [nodes]
+                required: [nodes, unreachable_hosts]
                 properties:
                   nodes: {type: array, items: {type: string}}
+                  unreachable_hosts: {$ref: "#/components/schemas/HostErrors"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/status:
@@ -652,10 +653,16 @@ components:
         offset_ms: {type: number, description: For clock_step}
         sync_ms: {type: number, description: For slow_disk}
 
+    HostErrors:
+      type: object
+      description: Why a machine did not answer, by its name
+      additionalProperties: {type: string}
+
     FaultList:
       type: object
-      required: [faults]
+      required: [faults, unreachable_hosts]
       properties:
+        unreachable_hosts: {$ref: "#/components/schemas/HostErrors"}
         faults:
           type: array
           items:
@@ -670,12 +677,13 @@ components:
     Status:
       type: object
       required: [time_s, admitted_users, refused_users, min_rate_users, min_rate_users_served,
-                 gateway_count, down_nodes, regions, network_version, is_partial, serving, reason,
+                 gateway_count, down_nodes, down_hosts, has_registry_leader,
+                 regions, network_version, is_partial, serving, reason,
                  unknown_users, min_rate_users_unknown, has_complete_counts]
       properties:
         time_s: {type: number}
         network_version: {type: string, description: The `version` of the current Network}
-        is_partial: {type: boolean, description: "The cluster has other machines, whose terminals and faults this server does not list"}
+        is_partial: {type: boolean, description: "The cluster has other machines, whose nodes are absent from /metrics"}
         serving: {type: boolean, description: As in `skylease status`}
         reason: {type: string, nullable: true, description: Why `serving` is false}
         admitted_users: {type: integer, description: The committed admissions of all machines}
@@ -686,6 +694,8 @@ components:
         min_rate_users_unknown: {type: integer}
         has_complete_counts: {type: boolean, description: "False if the counts are lower bounds, for lack of both a leader and a terminal host"}
         gateway_count: {type: integer}
+        down_hosts: {type: array, items: {type: string}, description: The machines on which no node answers}
+        has_registry_leader: {type: boolean, nullable: true, description: Null without a registry}
         down_nodes:
           description: The controllers, gateways and terminal hosts that did not answer
           type: array

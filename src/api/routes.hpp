@@ -12,7 +12,9 @@ void add_status_routes(Router& router, ClusterView& view);
 void add_access_node_routes(Router& router, ClusterView& view);
 void add_terminal_routes(Router& router, ClusterView& view, WorkerPool& workers);
 void add_listing_routes(Router& router, ClusterView& view);
-void add_fault_routes(Router& router, ClusterView& view);
+/// `state_directory` is empty unless `up` has `--host`. Its launcher reaches the other machines.
+void add_fault_routes(Router& router, ClusterView& view,
+                      const std::filesystem::path& state_directory);
 void add_metrics_routes(Router& router, ClusterView& view);
 
 /// Returns a text that changes whenever the description in /v1/network does.

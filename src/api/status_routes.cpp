@@ -63,7 +63,12 @@ Json describe_regions(const Network& network, const std::vector<NodeSample>& sam
 
 Json describe_status(ClusterView& view) {
   const auto samples = view.get_status_samples();
-  const operations::ClusterState cluster = make_cluster_state(view.get_network(), *samples);
+  operations::ClusterState cluster = make_cluster_state(view.get_network(), *samples);
+  const Deployment& deployment = view.get_deployment();
+  for (operations::NodeState& node : cluster.nodes) {
+    if (deployment.scenario.hosts.size() > 1 && !deployment.is_optional(node.get_address()))
+      node.host = deployment.scenario.hosts[deployment.get_host_index(node.get_address())].name;
+  }
   const std::optional<std::string> blocker = operations::find_service_blocker(cluster);
   const operations::UserCounts users = operations::count_users(cluster);
   Json status = {
@@ -88,6 +93,12 @@ Json describe_status(ClusterView& view) {
     }
   }
   status["down_nodes"] = std::move(down_nodes);
+  status["down_hosts"] = operations::list_silent_hosts(cluster);
+  const operations::Nodes registry = operations::filter_nodes(cluster.nodes, Role::registry);
+  status["has_registry_leader"] =
+      registry.empty() ? Json() : Json(std::ranges::any_of(registry, [](const auto& replica) {
+        return replica.has_flag("ready");
+      }));
   status["regions"] = describe_regions(view.get_network(), samples->at(Role::controller));
   return status;
 }

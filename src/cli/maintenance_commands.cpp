@@ -3,8 +3,10 @@
 
 #include "cli/commands.hpp"
 #include "cli/operator_options.hpp"
+#include "operations/cluster_faults.hpp"
 #include "operations/maintenance.hpp"
 #include "operations/replicas.hpp"
+#include "runtime/launcher/progress_printer.hpp"
 #include "scenario/fault_arguments.hpp"
 
 namespace skylease {
@@ -41,19 +43,25 @@ Nodes select_local_nodes(const ClusterClient& client, const SelectorList& select
 }
 
 void run_fault(const Arguments& arguments, ClusterClient& client) {
-  if (arguments.action == "heal") {
-    const Nodes nodes = select_local_nodes(client, arguments.selectors);
-    const std::vector<std::string> names = client.heal_nodes(nodes);
-    const auto is_healed = [&](const NodeState& node) {
-      return std::ranges::count(names, node.name) > 0;
-    };
-    return print_nodes(arguments, "healed", filter_nodes(nodes, is_healed));
+  const bool heals = arguments.action == "heal";
+  const auto [time_s, nodes, host_errors] =
+      heals ? heal_nodes(client.get_directory(), arguments.selectors)
+            : inject_fault(client.get_directory(),
+                           format_fault_keys(arguments.action, arguments.selectors));
+  nlohmann::ordered_json result;
+  std::string text;
+  if (heals) {
+    const std::vector<std::string_view> names(nodes.begin(), nodes.end());
+    result = {{"healed", nodes}};
+    text = fmt::format("healed {}\n", nodes.empty() ? "no node" : runtime::abbreviate_names(names));
+  } else {
+    result = {{"action", arguments.action}, {"time_s", time_s}, {"targets", nodes}};
+    text = fmt::format("{} at {:.2f} s{}{}\n", arguments.action, time_s, nodes.empty() ? "" : ": ",
+                       fmt::join(nodes, ", "));
   }
-  const auto [time_s, targets] =
-      client.inject_fault(format_fault_keys(arguments.action, arguments.selectors));
-  arguments.print_result({{"action", arguments.action}, {"time_s", time_s}, {"targets", targets}},
-                         fmt::format("{} at {:.2f} s{}{}\n", arguments.action, time_s,
-                                     targets.empty() ? "" : ": ", fmt::join(targets, ", ")));
+  if (!host_errors.empty()) result["unreachable_hosts"] = host_errors;
+  arguments.print_result(result, text);
+  if (!host_errors.empty()) throw std::runtime_error(describe_host_errors(host_errors));
 }
 
 void run_drain(const Arguments& arguments, ClusterClient& client) {

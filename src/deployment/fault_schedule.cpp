@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/range/iterator_range.hpp>
+#include <set>
 #include <utility>
 
 #include "deployment/nodes.hpp"
@@ -140,9 +141,31 @@ NodeSet FaultSchedule::end_faults(const NodeSet& nodes,
   return affected;
 }
 
+/// The cut of a machine includes its terminal hosts.
+NodeSet FaultSchedule::resolve_selectors(const FaultSpec& spec, const SelectorList& selectors,
+                                         Time time) {
+  NodeSet nodes;
+  std::set<std::size_t> host_indexes;
+  for (const std::string& text : selectors) {
+    NodeSet matches = resolver_.resolve_selectors({text}, time);
+    const SelectorKind kind = parse_selector(text).value().kind;
+    if (spec.action == FaultAction::cut &&
+        (kind == SelectorKind::host || kind == SelectorKind::host_of)) {
+      for (const NodeAddress node : matches) host_indexes.insert(deployment_.get_host_index(node));
+    }
+    nodes.merge(matches);
+  }
+  for (const NodeAddress node : deployment_.nodes) {
+    if (node.role == Role::terminal_host && !host_indexes.empty() &&
+        host_indexes.contains(deployment_.get_host_index(node)))
+      nodes.insert(node);
+  }
+  return nodes;
+}
+
 NodeSet FaultSchedule::resolve_targets(const FaultSpec& spec, Time time) {
-  NodeSet targets = resolver_.resolve_selectors(spec.target, time);
-  for (const NodeAddress node : resolver_.resolve_selectors(spec.except, time)) {
+  NodeSet targets = resolve_selectors(spec, spec.target, time);
+  for (const NodeAddress node : resolve_selectors(spec, spec.except, time)) {
     targets.erase(node);
   }
   return targets;
@@ -162,7 +185,8 @@ FaultSchedule::Fault& FaultSchedule::append_fault(FaultSpec spec, Time now) {
        {&spec.at, &spec.disk_at, &spec.deliver_at, &spec.window_start, &spec.window_end}) {
     *time += now;
   }
-  return faults_.emplace_back(Fault{std::move(spec), faults_.size()});
+  return faults_.emplace_back(
+      Fault{.spec = std::move(spec), .index = faults_.size(), .host_index = injection_host_index_});
 }
 
 void FaultSchedule::schedule_fault(Fault& fault) {
@@ -256,6 +280,7 @@ NodeSet FaultSchedule::start_fault(Fault& fault, const NodeSet& targets) {
             ? std::max(start, spec.at + *spec.duration + spec.end_spread * index / target_count)
             : infinite_time;
     const NodeAddress node = *targets.nth(index);
+    if (fault.host_index && deployment_.get_host_index(node) != *fault.host_index) continue;
     steps_.emplace(start, [this, &fault, node, end] { begin_effect(fault, node, end); });
   }
   return targets;
@@ -265,7 +290,7 @@ NodeSet FaultSchedule::start_fault(Fault& fault, const NodeSet& targets) {
 bool FaultSchedule::resolve_peers(Fault& fault, const NodeSet& targets) {
   const FaultSpec& spec = fault.spec;
   if (!spec.peer.empty()) {
-    const NodeSet peers = resolver_.resolve_selectors(spec.peer, spec.at);
+    const NodeSet peers = resolve_selectors(spec, spec.peer, spec.at);
     fault.peer_filter = make_node_filter(peers);
     fault.recorded_peers.assign(peers.begin(), peers.end());
     return !peers.empty();

@@ -39,6 +39,8 @@ class FaultSchedule {
   NodeSet inject_fault(FaultSpec spec, const NodeSet& targets, Time now);
   /// Schedules a fault like those of the scenario; the times in `spec` are relative to `now`.
   void add_fault(FaultSpec spec, Time now);
+  /// From now on, injected and added faults have effects only on the nodes of this host.
+  void restrict_injected_faults(std::size_t host_index) { injection_host_index_ = host_index; }
   /// Ends the effects on `nodes` whose action `matches`. Returns the nodes that had one.
   NodeSet end_faults(const NodeSet& nodes, const std::function<bool(FaultAction)>& matches,
                      Time now);
@@ -66,6 +68,7 @@ class FaultSchedule {
     NodeSet candidates;  ///< The nodes that can become targets.
     wire::NodeFilter peer_filter;
     std::vector<NodeAddress> recorded_peers;
+    std::optional<std::size_t> host_index;  ///< If present, other hosts' targets are unaffected.
   };
 
   /// One fault in effect on one node.
@@ -75,6 +78,7 @@ class FaultSchedule {
     Time scheduled_end{};
   };
 
+  NodeSet resolve_selectors(const FaultSpec& spec, const SelectorList& selectors, Time time);
   void schedule_fault(Fault& fault);
   void schedule_relay_entry(std::size_t index);
   void start_relay_entry(std::size_t index, Time time);
@@ -105,6 +109,7 @@ class FaultSchedule {
   std::multimap<Time, std::function<void()>> steps_;
   std::multimap<NodeAddress, Effect> effects_;
   Time now_{};
+  std::optional<std::size_t> injection_host_index_;
   std::vector<FaultCommand> commands_;
   std::vector<FaultRecord> records_;
   /// Descriptions, by the index of the host that reports them.

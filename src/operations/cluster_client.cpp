@@ -18,7 +18,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Shortfall, tile, epoch, excess_count, minimum
 
 namespace skylease::operations {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, key, name, is_local, is_running,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, key, name, host, is_local, is_running,
                                                 has_answered, faults, metrics, region, status,
                                                 member_index, slot, is_region_active, is_scheduled,
                                                 shortfalls)
@@ -26,7 +26,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterState, scenario, time_s, 
                                                 is_rotating_keys, hosts_without_new_key,
                                                 host_differences, write_error, launcher_pid, nodes,
                                                 recovering_regions, start_us)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InjectedFault, time_s, targets)
 
 namespace {
 
@@ -74,13 +73,6 @@ ClusterState describe_cluster(const std::filesystem::path& directory, json selec
                           "users_without_row",
                           "voting"};
   return send_operator_request(directory, std::move(selection));
-}
-
-json end_faults(const std::filesystem::path& directory, std::span<const NodeState> nodes,
-                bool ends_drains) {
-  return send_operator_request(
-      directory,
-      {{"command", "end_faults"}, {"keys", list_keys(nodes)}, {"ends_drains", ends_drains}});
 }
 
 }  // namespace
@@ -163,20 +155,9 @@ std::string ClusterClient::query_write_error() const {
   return describe_cluster(directory_, {{"keys", json::array()}}).write_error;
 }
 
-InjectedFault ClusterClient::inject_fault(const std::string& keys) const {
-  return send_operator_request(directory_, {{"command", "inject_fault"}, {"keys", keys}});
-}
-
-std::vector<std::string> ClusterClient::heal_nodes(std::span<const NodeState> nodes) const {
-  return end_faults(directory_, nodes, /*ends_drains=*/false);
-}
-
 void ClusterClient::set_draining(std::span<const NodeState> nodes, bool is_draining) const {
-  if (is_draining) {
-    send_operator_request(directory_, {{"command", "drain"}, {"keys", list_keys(nodes)}});
-  } else {
-    end_faults(directory_, nodes, /*ends_drains=*/true);
-  }
+  send_operator_request(
+      directory_, {{"command", is_draining ? "drain" : "end_drains"}, {"keys", list_keys(nodes)}});
 }
 
 void ClusterClient::restart_nodes(std::span<const NodeState> nodes, RestartDisk disk,

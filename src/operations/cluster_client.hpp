@@ -25,6 +25,7 @@ std::string get_group_name(GroupId group);
 struct NodeState {
   std::uint32_t key = 0;
   std::string name;
+  std::string host;  ///< Empty without `--host`.
   bool is_local = false;
   bool is_running = false;  ///< Local, and neither dead nor paused.
   bool has_answered = false;
@@ -63,11 +64,6 @@ struct ClusterState {
   Nodes nodes;
 };
 
-struct InjectedFault {
-  double time_s = 0;
-  std::vector<std::string> targets;  ///< Empty if they are resolved later.
-};
-
 Nodes filter_nodes(Nodes nodes, const std::function<bool(const NodeState&)>& predicate);
 Nodes filter_nodes(Nodes nodes, Role role);
 /// Keeps the controllers and the registry replicas.
@@ -96,10 +92,6 @@ class ClusterClient {
   Network read_network() const;
   std::string query_write_error() const;
 
-  /// `keys` are those of a `[[faults]]` entry, in TOML, with times relative to now.
-  InjectedFault inject_fault(const std::string& keys) const;
-  /// Ends the faults other than drains. Returns the names of the nodes that had one.
-  std::vector<std::string> heal_nodes(std::span<const NodeState> nodes) const;
   void set_draining(std::span<const NodeState> nodes, bool is_draining) const;
   /// Kills the nodes if they run, and starts them. Calls `check_preconditions` shortly before, and
   /// again while a disk delays the restart.

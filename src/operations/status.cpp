@@ -182,6 +182,16 @@ UserCounts count_users(const ClusterState& cluster) {
   return counts;
 }
 
+std::vector<std::string> list_silent_hosts(const ClusterState& cluster) {
+  std::map<std::string, bool> has_answered;
+  for (const NodeState& node : cluster.nodes) has_answered[node.host] |= node.has_answered;
+  std::vector<std::string> names;
+  for (const auto& [name, answered] : has_answered) {
+    if (!answered && !name.empty()) names.push_back(name);
+  }
+  return names;
+}
+
 Json summarize_status(const ClusterState& cluster) {
   const Nodes& nodes = cluster.nodes;
   Json regions = Json::array();
@@ -219,6 +229,7 @@ Json summarize_status(const ClusterState& cluster) {
             {"minimums_unknown", users.minimums_unknown},
             {"complete", users.are_complete}}},
           {"node_count", nodes.size()},
+          {"hosts_down", list_silent_hosts(cluster)},
           {"nodes_down", std::move(down)},
           {"nodes_draining", std::move(draining)},
           {"nodes_with_unconfirmed_clock", std::move(unconfirmed)},
@@ -246,6 +257,7 @@ std::string render_status(const Json& status) {
              status["time"].get<std::string>(),
              status["serving"] ? "" : ": " + status["reason"].get<std::string>(),
              render_users(status["users"]), node_count - status["nodes_down"].size(), node_count) +
+         render_list("Hosts down", status["hosts_down"]) +
          render_list("Down", status["nodes_down"]) +
          render_list("Clock not confirmed", status["nodes_with_unconfirmed_clock"]) +
          render_list("Draining", status["nodes_draining"]) + render_list("Faults", faults) +

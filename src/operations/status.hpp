@@ -22,6 +22,8 @@ struct UserCounts {
 };
 
 UserCounts count_users(const ClusterState& cluster);
+/// Returns the machines on which no node has answered.
+std::vector<std::string> list_silent_hosts(const ClusterState& cluster);
 
 /// Returns what `skylease status --json` prints. docs/operations.md describes the keys.
 nlohmann::ordered_json summarize_status(const ClusterState& cluster);

@@ -40,8 +40,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   tcp::socket& get_socket() { return socket_; }
 
-  awaitable<void> connect_to_callee(Endpoint endpoint, std::vector<Key> run_keys) {
-    set_timeout(handshake_timeout);
+  awaitable<void> connect_to_callee(Endpoint endpoint, std::vector<Key> run_keys,
+                                    Duration timeout) {
+    set_timeout(std::min(timeout, handshake_timeout));
     co_await socket_.async_connect(to_tcp_endpoint(endpoint), use_awaitable);
     socket_.set_option(tcp::no_delay(true));
     std::vector<std::unique_ptr<FrameCipher>> ciphers;
@@ -142,7 +143,7 @@ awaitable<HostCallResult> run_call(std::shared_ptr<Connection> connection, Endpo
                                    Duration timeout) {
   HostCallResult result;
   try {
-    co_await connection->connect_to_callee(endpoint, std::move(run_keys));
+    co_await connection->connect_to_callee(endpoint, std::move(run_keys), timeout);
     result.was_sent = true;
     co_await connection->send_message(std::move(request), timeout);
     result.response = co_await connection->receive_message(timeout);

@@ -19,7 +19,7 @@ struct HostCallResult {
 };
 
 /// Calls `handler` once, from `io`. The callee needs one of `run_keys`, and must accept the call
-/// within 2 s. `timeout` then limits the wait for each frame.
+/// within 2 s. `timeout` limits that too, and the wait for each frame.
 void call_host(asio::io_context& io, Endpoint endpoint, std::vector<Key> run_keys,
                std::string request, Duration timeout, std::function<void(HostCallResult)> handler);
 

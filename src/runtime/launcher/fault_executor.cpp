@@ -44,9 +44,7 @@ void FaultExecutor::execute_steps(Time time, const DiskReplacements& replacement
 
 NodeSet FaultExecutor::inject_fault(const FaultSpec& fault) {
   if (observer_.has_remote_hosts()) {
-    throw InputError(
-        "a run with --host takes faults only from its scenario or, after `up`, from `skylease "
-        "fault`");
+    throw InputError("`run` with --host takes faults only from its scenario");
   }
   const Time now = clock_.get_time();
   observer_.set_step_time(now);

@@ -35,6 +35,7 @@ Service::Service(Deployment& deployment, const LaunchOptions& options)
       socket_(io_, directory_.get_root()) {
   supervisor_.set_answer_annotator(std::bind_front(&Service::add_launcher_state, this));
   if (host_channel_) host_channel_->set_keys(setup_.keys.list_run_keys(), setup_.keys.get_status());
+  if (setup_.host) schedule_.restrict_injected_faults(setup_.host->host_index);
 }
 
 void Service::run_cluster() {

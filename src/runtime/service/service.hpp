@@ -130,8 +130,7 @@ class Service : private LauncherBase {
   void query_cluster(const Json& request, const Responder& respond);
   Json describe_cluster(const Json& request, const Answers& answers);
   void add_launcher_state(NodeAddress node, wire::NodeAnswer& answer) const;
-  Json inject_fault(const Json& request);
-  Json end_faults(const Json& request);
+  Json end_drains(const Json& request);
   void record_drains(const NodeSet& nodes, bool is_drained);
   Json drain_nodes(const Json& request);
   void accept_restart(const Json& request, const Responder& respond);
@@ -145,6 +144,14 @@ class Service : private LauncherBase {
   NodeSet select_local_nodes(const Json& request);
   void require_local_nodes(const NodeSet& nodes) const;
   Json list_names(const NodeSet& nodes) const;
+
+  // These are in fault_requests.cpp.
+  Json resolve_fault(const Json& request);
+  Json inject_fault(const Json& request);
+  Json resolve_heal(const Json& request);
+  Json heal_nodes(const Json& request);
+  Json list_faults(const Json& request);
+  NodeSet filter_own_nodes(const NodeSet& nodes) const;
 
   // These are in key_rotation.cpp.
   Json rotate_token(const Json& request);

@@ -35,9 +35,18 @@ Json describe_membership(const Network& network, NodeAddress node, Time now) {
 
 void Service::accept_request(const Json& request, const Responder& respond) {
   if (router_.try_route_request(request, respond)) return;
-  static const std::set<std::string> diskless_commands = {
-      "delete_replaced_disks", "describe", "drain",  "end_faults",
-      "inject_fault",          "recover",  "retire", "stop"};
+  static const std::set<std::string> diskless_commands = {"delete_replaced_disks",
+                                                          "describe",
+                                                          "drain",
+                                                          "end_drains",
+                                                          "heal",
+                                                          "list_faults",
+                                                          "resolve_fault",
+                                                          "resolve_heal",
+                                                          "inject_fault",
+                                                          "recover",
+                                                          "retire",
+                                                          "stop"};
   if (diskless_commands.contains(request.at("command").get<std::string>()))
     return dispatch_request(request, respond);
   if (request["command"] == "read_minimums")
@@ -67,7 +76,11 @@ void Service::dispatch_request(const Json& request, const Responder& respond) {
 Json Service::handle_request(const Json& request) {
   static const std::map<std::string, Json (Service::*)(const Json&)> handlers = {
       {"inject_fault", &Service::inject_fault},
-      {"end_faults", &Service::end_faults},
+      {"resolve_fault", &Service::resolve_fault},
+      {"resolve_heal", &Service::resolve_heal},
+      {"heal", &Service::heal_nodes},
+      {"list_faults", &Service::list_faults},
+      {"end_drains", &Service::end_drains},
       {"drain", &Service::drain_nodes},
       {"retire", &Service::retire_replicas},
       {"delete_replaced_disks", &Service::delete_replaced_disks},
@@ -138,6 +151,8 @@ Json Service::describe_cluster(const Json& request, const Answers& answers) {
                                      {"excess_count", row.excess_count()},
                                      {"minimum_count", row.minimum_count()}});
     }
+    if (setup_.host)
+      entry["host"] = deployment_.scenario.hosts[deployment_.get_host_index(node)].name;
     entry.update(describe_membership(network, node, clock_.get_time()));
   }
   const Time now = clock_.get_time();
@@ -155,42 +170,11 @@ Json Service::describe_cluster(const Json& request, const Answers& answers) {
           {"nodes", std::move(nodes)}};
 }
 
-Json Service::inject_fault(const Json& request) {
-  Scenario& scenario = current_deployment_.scenario;
-  const FaultSpec spec =
-      parse_scheduled_fault(request.at("keys").get<std::string>(), scenario, deployment_.network);
-  const bool selects_nodes = spec.action != FaultAction::rerequest;
-  const bool is_immediate = spec.at == Time::zero() && spec.disk != RestartDisk::old;
-  NodeSet targets;
-  if (selects_nodes) {
-    targets = is_immediate ? schedule_.resolve_targets(spec, clock_.get_time())
-                           : schedule_.find_candidates(spec, clock_.get_time() + spec.at);
-    if (targets.empty()) {
-      throw InputError(fmt::format("target {} matches no node", fmt::join(spec.target, ", ")));
-    }
-    require_local_nodes(targets);
-  }
-  const Time now = clock_.get_time();
-  if (selects_nodes && is_immediate) {
-    if (schedule_.inject_fault(spec, targets, now).empty()) {
-      throw InputError(fmt::format("peer {} matches no node", fmt::join(spec.peer, ", ")));
-    }
-  } else {
-    schedule_.add_fault(spec, now);
-    targets.clear();
-  }
-  // `fault:NAME` selectors look names up in the scenario.
-  if (!spec.name.empty()) scenario.faults.emplace_back(spec).at += now;
-  return {{"time_s", to_seconds(now + spec.at)}, {"targets", list_names(targets)}};
-}
-
-Json Service::end_faults(const Json& request) {
+Json Service::end_drains(const Json& request) {
   const NodeSet nodes = select_local_nodes(request);
-  const bool ends_drains = request.at("ends_drains");
-  if (ends_drains) record_drains(nodes, /*is_drained=*/false);
+  record_drains(nodes, /*is_drained=*/false);
   return list_names(schedule_.end_faults(
-      nodes, [&](FaultAction action) { return (action == FaultAction::drain) == ends_drains; },
-      clock_.get_time()));
+      nodes, [](FaultAction action) { return action == FaultAction::drain; }, clock_.get_time()));
 }
 
 /// Other machines take the local nodes for down unless their queries are answered meanwhile.
