@@ -9,9 +9,11 @@
 #include "core/errors.hpp"
 #include "core/report.hpp"
 #include "deployment/nodes.hpp"
+#include "forecast/borders.hpp"
 #include "forecast/cells.hpp"
 #include "scenario/survey.hpp"
 #include "scenario/terms_schedule.hpp"
+#include "topology/backhaul.hpp"
 
 namespace skylease::capacity {
 namespace {
@@ -48,6 +50,7 @@ struct Request {
   std::optional<ServiceTerms> admitted_terms;
   std::uint32_t peak_rate_bps = 0;  ///< The greatest minimum that the user requests.
   bool has_refused_change = false;  ///< For lack of capacity, at any time.
+  Bottleneck bottleneck;            ///< Of the last refusal for that reason.
 
   bool lacks_capacity() const { return verdict.reason == AdmissionReason::no_capacity; }
   /// A terminal does not repeat a refused change.
@@ -150,9 +153,13 @@ std::vector<Request> list_requests(const World& world, const Network& network,
   return requests;
 }
 
-/// The forecast's background work per epoch is sized for one region. Without distant requests it
-/// reclaims unused quotas as soon as a leader's would.
-void remove_distant_requests(const Population& population, std::vector<Request>& requests) {
+/// Removes the requests that cannot affect `population`. Limited gateways are shared worldwide.
+void remove_distant_requests(const Network& network, const Population& population,
+                             std::vector<Request>& requests) {
+  if (has_gateway_limits(network)) return;
+  const double influence_km = has_feeder_limits(network)
+                                  ? 2 * forecast::BeamReach(network).get_reach_km()
+                                  : max_influence_km;
   std::set<std::uint32_t> own_groups;
   for (const Request& request : requests) {
     if (population.first_user <= to_index(request.user) &&
@@ -164,7 +171,7 @@ void remove_distant_requests(const Population& population, std::vector<Request>&
   for (std::uint32_t group = 0; group < is_near.size(); ++group) {
     const Vec3 centre = get_tile_group_centre(group);
     is_near[group] = std::ranges::any_of(own_groups, [&](std::uint32_t own_group) {
-      return get_length(get_tile_group_centre(own_group) - centre) <= max_influence_km;
+      return get_length(get_tile_group_centre(own_group) - centre) <= influence_km;
     });
   }
   std::erase_if(requests, [&](const Request& request) {
@@ -286,7 +293,9 @@ class AdmissionReplay {
 
   void add_load(const AdmissionLoad& load) { forecast_.add_load(load); }
 
-  Bottleneck make_bottleneck(TileId tile) { return {tile, forecast_.find_tightest_instant(tile)}; }
+  TightestTile describe_tile(TileId tile, const Bottleneck& bottleneck) {
+    return {tile, forecast_.find_tightest_instant(tile), bottleneck};
+  }
 
   SpareRates compute_spare_rates_kbps(std::span<const AdmissionLoad> loads) {
     SpareRates rates_kbps;
@@ -324,6 +333,7 @@ class AdmissionReplay {
                           ? forecast_.evaluate_request(request.load, epoch_)
                           : AdmissionVerdict{true};
     if (request.verdict.admitted) request.admitted_terms = terms;
+    if (request.lacks_capacity()) request.bottleneck = request.verdict.bottleneck;
     request.has_refused_change |= request.admitted_terms && request.lacks_capacity();
     update_forecast(&CapacityForecast::add_load);
   }
@@ -397,8 +407,10 @@ void measure_headroom(std::span<const AdmissionLoad> loads, AdmissionReplay& rep
     }
     replay.submit_requests({&copy, 1});
     if (copy.verdict.admitted) continue;
-    estimate.bottleneck = replay.make_bottleneck(find_tightest_tile(
-        copy.load.tile, initial_rates_kbps, replay.compute_spare_rates_kbps(loads)));
+    estimate.tightest =
+        replay.describe_tile(find_tightest_tile(copy.load.tile, initial_rates_kbps,
+                                                replay.compute_spare_rates_kbps(loads)),
+                             copy.verdict.bottleneck);
     return;
   }
 }
@@ -411,7 +423,7 @@ CapacityEstimate evaluate_requests(const World& world, std::size_t population_in
   replay.submit_requests(requests);
   CapacityEstimate estimate;
   std::vector<AdmissionLoad> admitted_loads;
-  std::map<TileId, std::uint64_t> refusals_by_tile;
+  std::map<TileId, std::pair<std::uint64_t, Bottleneck>> refusals_by_tile;
   for (Request& request : requests) {
     if (world.get_population_index(request.user) != population_index) continue;
     ++estimate.requested_count;
@@ -419,7 +431,7 @@ CapacityEstimate evaluate_requests(const World& world, std::size_t population_in
     estimate.has_equal_minimums &=
         estimate.requested_rate_bps == request.peak_rate_bps * estimate.requested_count;
     if (request.has_refused_change || refused_users.contains(request.user))
-      request.verdict = {false, AdmissionReason::no_capacity};
+      request.verdict = {false, AdmissionReason::no_capacity, request.bottleneck};
     if (request.verdict.admitted) {
       admitted_loads.push_back(request.load);
       estimate.unprotected_count += request.verdict.reason == AdmissionReason::unprotected;
@@ -427,14 +439,16 @@ CapacityEstimate evaluate_requests(const World& world, std::size_t population_in
     }
     ++estimate.refused_counts[request.verdict.reason];
     if (!request.lacks_capacity()) continue;
-    ++refusals_by_tile[request.load.tile];
+    auto& [refusal_count, bottleneck] = refusals_by_tile[request.load.tile];
+    ++refusal_count;
+    if (request.bottleneck.kind != BottleneckKind::none) bottleneck = request.bottleneck;
     refused_users.insert(request.user);
   }
   estimate.admitted_count = admitted_loads.size();
   if (!refusals_by_tile.empty()) {
-    const auto get_count = [](const auto& entry) { return entry.second; };
-    estimate.bottleneck =
-        replay.make_bottleneck(std::ranges::max_element(refusals_by_tile, {}, get_count)->first);
+    const auto& [tile, refusals] = *std::ranges::max_element(
+        refusals_by_tile, {}, [](const auto& entry) { return entry.second.first; });
+    estimate.tightest = replay.describe_tile(tile, refusals.second);
   } else if (!admitted_loads.empty()) {
     measure_headroom(admitted_loads, replay, estimate);
   }
@@ -458,7 +472,7 @@ double CapacityStudy::compute_uncovered_share() const {
 CapacityEstimate CapacityStudy::estimate_capacity(double ignored_time_share) const {
   const ForecastHorizon horizon{horizon_, horizon_, ignored_time_share};
   std::vector<Request> requests = list_requests(world_, network_, population_index_, horizon);
-  remove_distant_requests(world_.get_populations()[population_index_], requests);
+  remove_distant_requests(network_, world_.get_populations()[population_index_], requests);
   std::set<UserId> refused_users;
   const auto evaluate_until = [&](Time end) {
     AdmissionReplay replay(network_, scenario_.tunables, horizon);
@@ -479,7 +493,7 @@ CapacityEstimate CapacityStudy::estimate_capacity(double ignored_time_share) con
         peak.headroom_count * estimate.admitted_count / peak.admitted_count;
     if (headroom_count >= estimate.headroom_count) continue;
     estimate.headroom_count = headroom_count;
-    estimate.bottleneck = peak.bottleneck;
+    estimate.tightest = peak.tightest;
   }
   return estimate;
 }

@@ -9,10 +9,11 @@
 
 namespace skylease::capacity {
 
-struct Bottleneck {
+struct TightestTile {
   TileId tile{};
   /// Absent if no satellite covers the tile.
   std::optional<TightestInstant> instant;
+  Bottleneck bottleneck;  ///< Of the refusal.
 };
 
 struct CapacityEstimate {
@@ -27,7 +28,7 @@ struct CapacityEstimate {
   /// Further minimums, distributed like the population, that fit before one is refused.
   std::uint64_t headroom_count = 0;
   /// Absent if nothing is refused for capacity, because all users are refused for coverage.
-  std::optional<Bottleneck> bottleneck;
+  std::optional<TightestTile> tightest;
 };
 
 class CapacityStudy {
@@ -36,6 +37,7 @@ class CapacityStudy {
   /// Minimums must fit for `horizon` from `run.start`, and for at least one orbit.
   CapacityStudy(Scenario scenario, std::string_view population_name, Duration horizon);
 
+  const Network& get_network() const { return network_; }
   const PopulationSpec& get_population() const { return scenario_.populations[population_index_]; }
   /// Returns the share of the time in which a user of the population has no access node in view.
   double compute_uncovered_share() const;

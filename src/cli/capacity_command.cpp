@@ -31,16 +31,29 @@ struct CapacityArguments {
   bool json = false;
 };
 
-Json describe_bottleneck(const capacity::Bottleneck& bottleneck, UtcTime start) {
-  const LatLon centre = to_lat_lon(get_tile_centre(bottleneck.tile));
-  Json result = {
-      {"tile", bottleneck.tile}, {"lat_deg", centre.lat_deg}, {"lon_deg", centre.lon_deg}};
-  if (bottleneck.instant) {
-    const Time time = get_epoch_start(bottleneck.instant->epoch);
-    result["time"] = format_utc_time(start + time);
-    result["time_s"] = to_seconds(time);
-    result["satellites_in_view"] = bottleneck.instant->satellite_count;
+void add_time(Epoch epoch, UtcTime start, Json& result) {
+  const Time time = get_epoch_start(epoch);
+  result["time"] = format_utc_time(start + time);
+  result["time_s"] = to_seconds(time);
+}
+
+Json describe_tile(const capacity::TightestTile& tightest, UtcTime start) {
+  const LatLon centre = to_lat_lon(get_tile_centre(tightest.tile));
+  Json result = {{"tile", tightest.tile}, {"lat_deg", centre.lat_deg}, {"lon_deg", centre.lon_deg}};
+  if (tightest.instant) {
+    add_time(tightest.instant->epoch, start, result);
+    result["satellites_in_view"] = tightest.instant->satellite_count;
   }
+  return result;
+}
+
+Json describe_bottleneck(const Network& network, const Bottleneck& bottleneck) {
+  if (bottleneck.kind == BottleneckKind::none) return {};
+  const std::optional<std::string> node = find_bottleneck_node(network, bottleneck);
+  Json result = {{"kind", get_bottleneck_name(bottleneck.kind)},
+                 {"node", node ? Json(*node) : Json()}};
+  // The forecast starts before the run.
+  add_time(std::max<Epoch>(bottleneck.epoch, 0), network.start, result);
   return result;
 }
 
@@ -71,9 +84,11 @@ Json study_capacity(const CapacityArguments& arguments) {
       {"capacity", estimate.get_capacity()},
       {"capacity_999", std::max(estimate.get_capacity(), relaxed_estimate.get().get_capacity())},
       {"horizon_h", arguments.horizon_h},
-      {"tightest", estimate.bottleneck
-                       ? describe_bottleneck(*estimate.bottleneck, scenario.run.start)
-                       : Json()},
+      {"tightest",
+       estimate.tightest ? describe_tile(*estimate.tightest, scenario.run.start) : Json()},
+      {"bottleneck", estimate.tightest
+                         ? describe_bottleneck(study.get_network(), estimate.tightest->bottleneck)
+                         : Json()},
       {"skipped_record_count", scenario.skipped_records.size()}};
   if (arguments.computes_optimum) {
     fmt::print(stderr, "solving the linear programs\n");
@@ -100,6 +115,11 @@ void print_result(const Json& result) {
   for (const auto& [reason, count] : result["refused_by_reason"].items()) {
     fmt::print("  Refused         {} for {}\n", count.dump(), reason);
   }
+  if (const Json& bottleneck = result["bottleneck"]; !bottleneck.is_null()) {
+    fmt::print("  Bottleneck      {} at {}\n",
+               bottleneck[bottleneck["node"].is_null() ? "kind" : "node"].get<std::string>(),
+               bottleneck["time"].get<std::string>());
+  }
   const Json& tightest = result["tightest"];
   if (!tightest.is_null()) {
     fmt::print("  Tightest place  latitude {:.2f}, longitude {:.2f} (tile {})\n",
@@ -123,7 +143,8 @@ void print_result(const Json& result) {
 void add_capacity_command(CLI::App& app) {
   const auto arguments = std::make_shared<CapacityArguments>();
   CLI::App* command = app.add_subcommand(
-      "capacity", "Print how many minimums of a population fit, and the tightest place and time");
+      "capacity",
+      "Print how many minimums of a population fit, what limits them, and where and when");
   command->footer("Example: skylease capacity scenarios/ferries.toml --population ferries");
   command->add_option("scenario", arguments->scenario_path, "Scenario file")->required();
   command->add_option("--population", arguments->population_name, "Name of a [[populations]] entry")

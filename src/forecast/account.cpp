@@ -27,11 +27,11 @@ void Quota::update_limit(double capacity, double free_capacity) {
 }
 
 double TileAccount::get_required(Constraint constraint, const SatelliteLoad& load) const {
-  const double copies = outlook.min_satellite_count >= 2 ? load.dedicated_copies : 0;
+  const double copies = outlook.min_path_count >= 2 ? load.dedicated_copies : 0;
   if (constraint == Constraint::floors)
     return counts_floors ? load.minimum + copies + load.best_effort : 0;
   // Copies and a failed cell's users need to fit only while no satellite has failed.
-  const double backup = outlook.min_satellite_count >= 1 ? load.cell_backup : 0;
+  const double backup = outlook.min_path_count >= 1 ? load.cell_backup : 0;
   return std::max(load.minimum, outlook.surviving_fraction * (load.minimum + copies + backup));
 }
 

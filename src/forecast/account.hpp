@@ -45,17 +45,18 @@ struct Quota {
 
 /// The worst geometry of a tile over the horizon.
 struct Outlook {
-  std::size_t min_satellite_count = 0;
+  std::size_t min_path_count = 0;  ///< See `TileLinks::count_paths`.
   Epoch sparsest_epoch = 0;  ///< It has that count, if the tile's tight instants were searched.
   TightestInstant tightest;  ///< The instant of `surviving_capacity`.
-  /// The tightest capacity after the loss of one satellite, in reference units.
+  /// The tightest capacity after the loss of one satellite or gateway, in reference units.
   double surviving_capacity = 0;
-  /// The tightest capacity after the loss of one satellite, over the tightest without a loss.
+  /// The tightest capacity after that loss, over the tightest without a loss.
   double surviving_fraction = 0;
   /// Much of that capacity is reserved or requested, by this tile and others.
   bool is_contended = false;
   /// The lowest clear-sky SNR of the best, second and third link that remain after that loss.
   std::array<float, max_links_per_user> link_snrs_db{};
+  double min_feeder_kbps = unlimited_kbps;  ///< Of any link.
 };
 
 /// The region's own minimums in one tile.
@@ -101,6 +102,7 @@ struct TileAccount {
   MinimumCounts minimum_counts;
   /// The forecast's count of unreserved loads when the tile's quota was last compared with them.
   std::uint64_t backlog_revision = 0;
+  Bottleneck bottleneck;  ///< Of the last survey that refused a minimum.
   TightInstants tight_instants;
   /// The surviving links at the one of these instants that limited the minimums in the last survey.
   std::optional<SnrHistogram> limiting_links;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "topology/backhaul.hpp"
 #include "topology/beams.hpp"
 
 namespace skylease::forecast {
@@ -11,15 +12,15 @@ namespace {
 constexpr std::uint32_t tiles_per_block = 16;
 constexpr double max_sample_distance_km = 6 * max_tile_radius_km;
 
-double compute_max_beam_diameter_km(const Network& network) {
+double compute_max_footprint_radius_km(const Network& network, double mask_deg) {
   double altitude_km = 0;
   for (const Satellite& satellite : network.satellites) {
     altitude_km = std::max(altitude_km, get_mean_altitude_km(satellite.orbit));
   }
-  const double mask = to_radians(network.elevation_mask_deg);
+  const double mask = to_radians(mask_deg);
   const double footprint_angle =
       std::acos(std::cos(mask) * earth_radius_km / (earth_radius_km + altitude_km)) - mask;
-  return max_beam_diameter_per_footprint_radius * footprint_angle * earth_radius_km;
+  return footprint_angle * earth_radius_km;
 }
 
 }  // namespace
@@ -27,8 +28,12 @@ double compute_max_beam_diameter_km(const Network& network) {
 BeamReach::BeamReach(const Network& network) : network_(network) { handle_network_change(); }
 
 void BeamReach::handle_network_change() {
-  max_beam_diameter_km_ = compute_max_beam_diameter_km(network_);
-  min_dot_product_ = get_min_dot_product(max_beam_diameter_km_);
+  const double radius_km = compute_max_footprint_radius_km(network_, network_.elevation_mask_deg);
+  max_beam_diameter_km_ = max_beam_diameter_per_footprint_radius * radius_km;
+  reach_km_ = has_feeder_limits(network_) ? 2 * radius_km : max_beam_diameter_km_;
+  if (has_bent_pipes(network_) && has_gateway_limits(network_))
+    reach_km_ = 2 * (radius_km + compute_max_footprint_radius_km(network_, feeder_mask_deg));
+  min_dot_product_ = get_min_dot_product(reach_km_);
   max_shared_distance_km_ = max_beam_diameter_km_;
   for (const GroundCell& cell : network_.cells)
     max_shared_distance_km_ = std::max(max_shared_distance_km_, 2 * cell.radius_km);

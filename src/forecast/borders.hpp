@@ -17,7 +17,9 @@ class BeamReach {
   /// An upper bound of the mean over the globe.
   double get_mean_satellites_in_view() const;
 
-  double get_max_beam_diameter_km() const { return max_beam_diameter_km_; }
+  /// Returns the distance within which tiles can share a beam, or a limited feeder or gateway.
+  double get_reach_km() const { return reach_km_; }
+  /// In the sense of `get_reach_km`.
   bool can_share_beam(const Vec3& first, const Vec3& second) const {
     return dot(first, second) >= min_dot_product_;
   }
@@ -36,6 +38,7 @@ class BeamReach {
   const Network& network_;
   double max_beam_diameter_km_ = 0;
   double max_shared_distance_km_ = 0;  ///< The diameter of the widest beam or cell.
+  double reach_km_ = 0;
   double min_dot_product_ = 0;
   std::vector<RegionIndex> regions_;
 };

@@ -100,6 +100,7 @@ class CapacityForecast::Implementation {
       shortfall_monitor_.handle_restart();
       links_by_tile_group_.clear();
     }
+    evaluator.get_gateway_pool().set_epoch(reservations.get_epoch());
     return reservations.is_window_complete();
   }
 
@@ -125,7 +126,7 @@ class CapacityForecast::Implementation {
   std::map<RegionId, Border> borders_;
   boost::unordered_flat_map<std::uint32_t, forecast::SnrHistogram> links_by_tile_group_;
   forecast::ShortfallMonitor shortfall_monitor_{
-      [this] { return reservations.make_shortfall_search(/*tolerates_error=*/true); }};
+      [this] { return evaluator.make_shortfall_search(/*tolerates_error=*/true); }};
   std::uint64_t monitored_revision_ = 0;
   Epoch scan_delay_epochs_ = 0;
   bool is_scan_blocking_ = false;  ///< The latest request of this epoch worked on a scan.
@@ -176,8 +177,8 @@ double CapacityForecast::count_spare_users(const AdmissionLoad& load) {
   return implementation_->evaluator.count_spare_users(load);
 }
 
-std::size_t CapacityForecast::get_min_satellite_count(TileId tile) {
-  return implementation_->evaluator.find_account(tile).outlook.min_satellite_count;
+std::size_t CapacityForecast::get_min_path_count(TileId tile) {
+  return implementation_->evaluator.find_account(tile).outlook.min_path_count;
 }
 
 LinkOutlook CapacityForecast::get_link_outlook(const AdmissionLoad& load, int cell_count) {
@@ -189,7 +190,8 @@ std::vector<Shortfall> CapacityForecast::find_shortfalls(Epoch epoch) {
   }
   forecast::Reservations& reservations = implementation_->reservations;
   reservations.reserve_backlog();
-  forecast::ShortfallSearch search = reservations.make_shortfall_search(/*tolerates_error=*/false);
+  forecast::ShortfallSearch search =
+      implementation_->evaluator.make_shortfall_search(/*tolerates_error=*/false);
   while (search.run_step(reservations.get_epoch())) {
   }
   return search.list_shortfalls();

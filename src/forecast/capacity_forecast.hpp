@@ -10,6 +10,7 @@
 #include "core/service.hpp"
 #include "core/time.hpp"
 #include "core/tunables.hpp"
+#include "forecast/bottleneck.hpp"
 #include "forecast/horizon.hpp"
 #include "forecast/shortfall.hpp"
 #include "radio/link_budget.hpp"
@@ -35,6 +36,7 @@ struct AdmissionLoad {
 struct AdmissionVerdict {
   bool admitted = false;
   AdmissionReason reason = AdmissionReason::none;
+  Bottleneck bottleneck;  ///< Of `no_capacity`.
 
   bool operator==(const AdmissionVerdict&) const = default;
 };
@@ -101,9 +103,9 @@ class CapacityForecast {
   /// Returns how many more best-effort users like `load` fit in its tile and cell, by the last
   /// survey, or infinity if there was none. Takes constant time.
   double count_spare_users(const AdmissionLoad& load);
-  /// Returns the fewest satellites that cover `tile` at any instant of the horizon. Requires an
-  /// earlier verdict for a minimum in `tile`.
-  std::size_t get_min_satellite_count(TileId tile);
+  /// Returns the fewest satellites that cover `tile` at any instant of the horizon. Bent pipes that
+  /// fail with one gateway can count as one. Requires an earlier verdict for a minimum in `tile`.
+  std::size_t get_min_path_count(TileId tile);
   /// For a minimum that was added, and that `cell_count` cells cover. Requires `find_shortfalls`.
   LinkOutlook get_link_outlook(const AdmissionLoad& load, int cell_count);
 

@@ -43,10 +43,11 @@ bool CellBudgets::fits_cell_alone(const AdmissionLoad& load) {
   return load.cell && get_budget(*load.cell).fits_demand(load.terms);
 }
 
-bool CellBudgets::fits_cell_failure(const AdmissionLoad& load) {
-  return std::ranges::all_of(std::array{load.cell, load.backup_cell}, [&](const auto& cell) {
-    return !cell || get_budget(*cell).fits_backups();
-  });
+std::optional<AccessNodeId> CellBudgets::find_full_backup(const AdmissionLoad& load) {
+  for (const std::optional<AccessNodeId>& cell : {load.cell, load.backup_cell}) {
+    if (cell && !get_budget(*cell).fits_backups()) return cell;
+  }
+  return std::nullopt;
 }
 
 void CellBudgets::append_rows(BeamReach& reach, RegionId neighbour,

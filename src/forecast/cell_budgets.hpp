@@ -21,8 +21,8 @@ class CellBudgets {
 
   /// True if the cell of `load` carries its users of all regions without satellites.
   bool fits_cell_alone(const AdmissionLoad& load);
-  /// True if the cells of `load` can take over the minimums of any one failed cell.
-  bool fits_cell_failure(const AdmissionLoad& load);
+  /// Returns a cell of `load` that cannot take over the minimums of some failed cell, if any.
+  std::optional<AccessNodeId> find_full_backup(const AdmissionLoad& load);
 
   /// Appends the rows of the shared cells near `neighbour`.
   void append_rows(BeamReach& reach, RegionId neighbour, std::vector<TileLoad>& rows) const;

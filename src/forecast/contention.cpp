@@ -21,9 +21,6 @@ constexpr Epoch fine_step_epochs = 8;
 constexpr std::size_t max_short_period_count = 1000;
 constexpr int sharing_iteration_count = 4;
 
-/// Several beam diameters, so that the neighbours of a tile's neighbours are included.
-constexpr double max_sample_radius_km = 2500;
-
 constexpr std::size_t max_screening_cluster_count = 4;
 /// In-line events last for whole intervals, so this step misses none.
 constexpr Epoch screening_step_epochs = avoidance_interval_epochs;
@@ -58,6 +55,46 @@ class PassUnion {
 
  private:
   boost::unordered_flat_map<AccessNodeId, std::vector<Pass>> passes_by_satellite_;
+};
+
+/// The weights of the clusters that share each beam, feeder and gateway.
+class WeightSums {
+ public:
+  void reset(const Network& network, const LocalSky& sky) {
+    beams_.assign(sky.get_satellite_count() * beams_per_satellite, 0);
+    feeders_.assign(sky.get_routes().by_slot.size(), 0);
+    gateways_.assign(feeders_.empty() ? 0 : network.gateways.size(), 0);
+  }
+
+  void add_weight(TileLinks links, float weight) {
+    for (const TileLink& link : links) beams_[link.beam_index] += weight;
+    if (links.routes == nullptr) return;
+    for (const TileLink& link : links) feeders_[link.get_slot()] += weight;
+    for (const GatewayId gateway : list_gateways(links)) gateways_[to_index(gateway)] += weight;
+  }
+
+  /// Returns what the share of one cluster carries after a failure.
+  double get_capacity(TileLinks links, const Efficiency& efficiency, float weight) const {
+    const auto get_units = [&](const TileLink& link) {
+      return units_per_beam * weight / beams_[link.beam_index];
+    };
+    if (links.routes == nullptr)
+      return sum_capacity(links, efficiency, Constraint::minimums, get_units);
+    const auto get_feeder_kbps = [&](const TileLink& link) {
+      return links.get_route(link).feeder_kbps * weight / feeders_[link.get_slot()];
+    };
+    const auto get_gateway_kbps = [&](GatewayId gateway) {
+      return links.get_gateway_kbps(gateway) * weight / gateways_[to_index(gateway)];
+    };
+    return RouteRoom(links, efficiency, Constraint::minimums, get_units, get_feeder_kbps,
+                     get_gateway_kbps)
+        .get_capacity();
+  }
+
+ private:
+  std::vector<float> beams_;
+  std::vector<float> feeders_;  ///< By slot.
+  std::vector<float> gateways_;
 };
 
 }  // namespace
@@ -237,33 +274,29 @@ void ContentionScan::scan_interval(std::span<const Epoch> epochs,
                          &window_.get_footprint_table());
       });
     }
-    share_beams(links, sky.get_satellite_count(),
+    share_beams(links, sky,
                 capacity_ratios.subspan(epoch_index * clusters_.size(), clusters_.size()));
   }
 }
 
-/// Repeatedly divides each beam in proportion to the clusters' weights, and raises the weights of
-/// the clusters that get the least for their load.
-void ContentionScan::share_beams(const LinkLists& links, std::size_t satellite_count,
+/// Repeatedly divides each beam, feeder and gateway in proportion to the clusters' weights, and
+/// raises the weights of the clusters that get the least for their load.
+void ContentionScan::share_beams(const LinkLists& lists, const LocalSky& sky,
                                  std::span<float> capacity_ratios) const {
   std::vector<float> weights(clusters_.size());
   std::ranges::transform(clusters_, weights.begin(), &Cluster::load);
   std::ranges::fill(capacity_ratios, -1.0F);
-  std::vector<float> beam_weights;
+  WeightSums sums;
   for (int iteration = 0; iteration < sharing_iteration_count; ++iteration) {
-    beam_weights.assign(satellite_count * beams_per_satellite, 0);
+    sums.reset(network_, sky);
+    for (std::size_t index = 0; index < clusters_.size(); ++index)
+      sums.add_weight(lists.get_list(index, sky.get_routes()), weights[index]);
     for (std::size_t index = 0; index < clusters_.size(); ++index) {
-      for (const TileLink& link : links.get_list(index))
-        beam_weights[link.beam_index] += weights[index];
-    }
-    for (std::size_t index = 0; index < clusters_.size(); ++index) {
-      if (links.get_list(index).empty()) continue;
+      const TileLinks links = lists.get_list(index, sky.get_routes());
+      if (links.empty()) continue;
       const Cluster& cluster = clusters_[index];
-      const double capacity = sum_capacity(
-          links.get_list(index), cluster.account->get_quota(Constraint::minimums).efficiency,
-          Constraint::minimums, [&](const TileLink& link) {
-            return units_per_beam * weights[index] / beam_weights[link.beam_index];
-          });
+      const double capacity = sums.get_capacity(
+          links, cluster.account->get_quota(Constraint::minimums).efficiency, weights[index]);
       capacity_ratios[index] = static_cast<float>(capacity / cluster.load);
       weights[index] /= capacity_ratios[index];
     }
@@ -341,8 +374,8 @@ std::vector<Epoch> ContentionScan::select_tightest_epochs(std::size_t max_count)
 }
 
 LocalArea ContentionScan::make_area(const BeamReach& reach) const {
-  const double radius_km = std::clamp(scanned_area_radius_km + reach.get_max_beam_diameter_km(),
-                                      competitor_radius_km, max_sample_radius_km);
+  const double radius_km =
+      std::max(scanned_area_radius_km + reach.get_reach_km(), competitor_radius_km);
   return {network_,         window_.get_footprint_table(), centre_, radius_km,
           selected_epochs_, window_.get_workers()};
 }

@@ -42,7 +42,7 @@ class ContentionScan {
   /// Writes one ratio per cluster for each of `epochs`, which are in one avoidance interval. It is
   /// negative without coverage.
   void scan_interval(std::span<const Epoch> epochs, std::span<float> capacity_ratios) const;
-  void share_beams(const LinkLists& links, std::size_t satellite_count,
+  void share_beams(const LinkLists& lists, const LocalSky& sky,
                    std::span<float> capacity_ratios) const;
   /// Removes the tightest instants that the horizon ignores.
   void remove_ignored_instants();

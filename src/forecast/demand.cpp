@@ -27,9 +27,8 @@ bool TileDemand::update_user(const ServiceTerms& terms, const UserCost& cost, Ce
                              int sign) {
   const double reference_units = sign * cost.satellite_units[reference_bin];
   add_scaled(profiles_.select_class(terms), cost.satellite_units, sign);
-  if (terms.min_rate_bps > 0 && terms.protection == Protection::dedicated && terms.max_links > 1) {
-    dedicated_units_ += reference_units;
-  }
+  own_kbps_.select_class(terms) += sign * cost.backhaul_kbps;
+  if (has_dedicated_copy(terms)) dedicated_units_ += reference_units;
   if (cell == nullptr) {
     return false;
   }

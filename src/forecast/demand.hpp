@@ -33,6 +33,11 @@ class TileDemand {
   /// Returns the greatest share of the minimums of one of the tile's cells that it cannot carry.
   double get_cell_excess_share() const;
   const PerClass<UnitProfile>& get_profiles() const { return profiles_; }
+  /// Returns the backhaul that the loads of `get_profiles` take.
+  PerClass<double> get_backhaul_kbps() const {
+    return {own_kbps_.minimum + foreign_kbps_.minimum,
+            own_kbps_.best_effort + foreign_kbps_.best_effort};
+  }
   /// Returns the reference units of clear-sky load that `links` carry, over those of own minimums.
   double compute_capacity_ratio(const SnrHistogram& links) const;
 
@@ -49,6 +54,7 @@ class TileDemand {
 
   PerClass<UnitProfile> profiles_;
   double dedicated_units_ = 0;
+  PerClass<double> own_kbps_;
   PerClass<double> foreign_kbps_;
   std::vector<CellShare> cell_shares_;
 };

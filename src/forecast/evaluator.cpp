@@ -8,11 +8,14 @@ namespace {
 /// Full tiles are surveyed again at once when this fraction of the users has left.
 constexpr double mass_release_fraction = 0.05;
 
-bool has_protection(const TileAccount& account, int cell_count) {
-  return account.outlook.min_satellite_count + cell_count >= 2;
+/// Where satellites can be absent, a cell's user depends on cells alone.
+bool needs_satellites(const TileAccount& account, const AdmissionLoad& load) {
+  return !load.cell || account.outlook.min_path_count > 0;
 }
 
-Evaluation make_refusal(AdmissionReason reason) { return {AdmissionVerdict{false, reason}}; }
+Evaluation make_refusal(AdmissionReason reason, const Bottleneck& bottleneck = {}) {
+  return {AdmissionVerdict{false, reason, bottleneck}};
+}
 
 }  // namespace
 
@@ -51,7 +54,9 @@ bool Evaluator::update_demand(TileAccount& account, const AdmissionLoad& load, i
   }
   CellBudget* const cell =
       load.cell && !load.is_moving ? &cell_budgets_.get_budget(*load.cell) : nullptr;
-  return account.demand.update_user(load.terms, unit_costs_.get_user_cost(load), cell, sign);
+  const UserCost cost = unit_costs_.get_user_cost(load);
+  gateway_pool_.update_user(load.terms, cost, sign);
+  return account.demand.update_user(load.terms, cost, cell, sign);
 }
 
 void Evaluator::handle_load_change(TileAccount& account, int sign) {
@@ -104,56 +109,86 @@ Evaluation Evaluator::evaluate_minimum(TileAccount& account, const AdmissionLoad
   const Fit fit = reservations_.try_reserve(account, Constraint::minimums, survey);
   if (fit == Fit::needs_survey) return {.fit = fit};
   if (!account.is_covered && !load.cell) return make_refusal(AdmissionReason::no_coverage);
-  const std::size_t satellite_count = account.outlook.min_satellite_count;
   const bool is_protected =
       has_protection(account, load.cell ? 1 + load.backup_cell.has_value() : 0);
   if (!is_protected && load.terms.require_protection)
     return make_refusal(AdmissionReason::no_protection);
-  // Where satellites can be absent or down to one, a cell's user depends on the cell alone.
-  const bool needs_cell = load.cell && satellite_count < 2;
-  const bool needs_satellites = !load.cell || satellite_count > 0;
-  if ((needs_cell && !cell_budgets_.fits_cell_alone(load)) ||
-      !(needs_satellites ? fits_link_limit(account, load) : cell_budgets_.fits_cell_failure(load)))
-    return make_refusal(AdmissionReason::no_capacity);
-  if (!needs_satellites || fit == Fit::fits)
+  const auto refuse_for = [&](Bottleneck bottleneck) {
+    bottleneck.epoch = std::max(bottleneck.epoch, reservations_.get_epoch());
+    return make_refusal(AdmissionReason::no_capacity, bottleneck);
+  };
+  if (const std::optional<Bottleneck> bottleneck = test_other_limits(account, load))
+    return refuse_for(*bottleneck);
+  // The ledgers name a single gateway, so their refusal takes precedence.
+  if (gateway_pool_.get_excess_share() > 0 &&
+      (fit != Fit::exceeds_limit || !needs_satellites(account, load)))
+    return refuse_for({BottleneckKind::gateway});
+  if (!needs_satellites(account, load) || fit == Fit::fits)
     return {AdmissionVerdict{true,
                              is_protected ? AdmissionReason::none : AdmissionReason::unprotected}};
   if (fit == Fit::needs_scan || reservations_.is_rebuild_urgent()) return {.fit = fit};
-  return make_refusal(AdmissionReason::no_capacity);
+  return refuse_for(account.bottleneck);
+}
+
+bool Evaluator::has_protection(const TileAccount& account, int cell_count) const {
+  return account.outlook.min_path_count + cell_count >= 2 && gateway_pool_.has_spare_gateway();
+}
+
+std::optional<Bottleneck> Evaluator::test_other_limits(const TileAccount& account,
+                                                       const AdmissionLoad& load) {
+  const Outlook& outlook = account.outlook;
+  // Where one failure can leave no satellite, a cell's user depends on the cell alone.
+  if (load.cell && outlook.min_path_count < 2 && !cell_budgets_.fits_cell_alone(load))
+    return Bottleneck{BottleneckKind::cell, outlook.sparsest_epoch, to_index(*load.cell)};
+  if (!needs_satellites(account, load)) {
+    if (const std::optional<AccessNodeId> cell = cell_budgets_.find_full_backup(load))
+      return Bottleneck{BottleneckKind::cell, outlook.sparsest_epoch, to_index(*cell)};
+  } else if (const BottleneckKind kind = test_link_limit(account, load);
+             kind != BottleneckKind::none) {
+    return Bottleneck{kind, outlook.tightest.epoch};
+  }
+  return std::nullopt;
 }
 
 Evaluation Evaluator::evaluate_best_effort(TileAccount& account, const AdmissionLoad& load,
                                            bool fits_cell, const Survey* survey) {
   const bool has_cell_room = cell_budgets_.fits_cell_alone(load);
-  if (fits_cell && has_cell_room) return {AdmissionVerdict{true}};
+  const Evaluation admission = gateway_pool_.get_spare_floor_kbps() >= 0
+                                   ? Evaluation{AdmissionVerdict{true}}
+                                   : make_refusal(AdmissionReason::best_effort_floor);
+  if (fits_cell && has_cell_room) return admission;
   const Fit fit = reservations_.try_reserve(account, Constraint::floors, survey);
   if (fit == Fit::needs_survey) return {.fit = fit};
-  if (account.is_covered ? fits_cell || fit == Fit::fits : has_cell_room)
-    return {AdmissionVerdict{true}};
+  if (account.is_covered ? fits_cell || fit == Fit::fits : has_cell_room) return admission;
   if (reservations_.is_rebuild_urgent()) return {.fit = fit};
   return make_refusal(load.cell || account.is_covered ? AdmissionReason::best_effort_floor
                                                       : AdmissionReason::no_coverage);
 }
 
-bool Evaluator::fits_link_limit(const TileAccount& account, const AdmissionLoad& load) const {
-  std::uint64_t rate_bps = 0;
+BottleneckKind Evaluator::test_link_limit(const TileAccount& account,
+                                          const AdmissionLoad& load) const {
+  double beam_bps = 0;
+  double rate_bps = 0;
   for (int rank = 0; rank < std::min<int>(load.terms.max_links, max_links_per_user); ++rank) {
     const Cqi cqi = get_cqi(account.outlook.link_snrs_db[rank] -
                             unit_costs_.get_charged_satellite_loss_db(load));
-    rate_bps += std::uint64_t{units_per_beam} * get_unit_rate_bps(cqi);
+    const double link_bps = double{units_per_beam} * get_unit_rate_bps(cqi);
+    beam_bps += link_bps;
+    rate_bps += std::min(link_bps, 1000 * account.outlook.min_feeder_kbps);
   }
-  return load.terms.min_rate_bps <= rate_bps;
+  if (load.terms.min_rate_bps <= rate_bps) return BottleneckKind::none;
+  return load.terms.min_rate_bps <= beam_bps ? BottleneckKind::feeder : BottleneckKind::downlink;
 }
 
 LinkOutlook Evaluator::get_link_outlook(const AdmissionLoad& load, int cell_count) {
   const TileAccount& account = find_account(load.tile);
-  const std::size_t satellite_count = account.outlook.min_satellite_count;
-  const bool needs_satellites = account.is_covered && (!load.cell || satellite_count > 0);
-  return {.is_covered = satellite_count + cell_count > 0,
-          .is_protected = has_protection(account, cell_count) &&
-                          (needs_satellites || cell_budgets_.fits_cell_failure(load)),
-          .fits_link_limit = !needs_satellites || fits_link_limit(account, load),
-          .epoch = account.outlook.sparsest_epoch};
+  const bool uses_satellites = account.is_covered && needs_satellites(account, load);
+  return {
+      .is_covered = account.outlook.min_path_count + cell_count > 0,
+      .is_protected = has_protection(account, cell_count) &&
+                      (uses_satellites || !cell_budgets_.find_full_backup(load)),
+      .fits_link_limit = !uses_satellites || test_link_limit(account, load) == BottleneckKind::none,
+      .epoch = account.outlook.sparsest_epoch};
 }
 
 double Evaluator::count_spare_users(const AdmissionLoad& load) {

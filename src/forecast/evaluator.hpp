@@ -20,6 +20,7 @@ class Evaluator {
 
   Reservations& get_reservations() { return reservations_; }
   CellBudgets& get_cell_budgets() { return cell_budgets_; }
+  GatewayPool& get_gateway_pool() { return gateway_pool_; }
   TileAccount& find_account(TileId tile) { return reservations_.get_accounts().find_account(tile); }
   /// Changes with every load that is added or removed.
   std::uint64_t get_load_revision() const { return load_revision_; }
@@ -41,6 +42,9 @@ class Evaluator {
 
   LinkOutlook get_link_outlook(const AdmissionLoad& load, int cell_count);
   double count_spare_users(const AdmissionLoad& load);
+  ShortfallSearch make_shortfall_search(bool tolerates_error) {
+    return reservations_.make_shortfall_search(gateway_pool_, tolerates_error);
+  }
 
  private:
   bool publishes_tile(TileId tile) const;
@@ -51,13 +55,19 @@ class Evaluator {
                               const Survey* survey);
   Evaluation evaluate_best_effort(TileAccount& account, const AdmissionLoad& load, bool fits_cell,
                                   const Survey* survey);
-  bool fits_link_limit(const TileAccount& account, const AdmissionLoad& load) const;
+  bool has_protection(const TileAccount& account, int cell_count) const;
+  /// Returns what keeps `load` from fitting in its `max_links` links, if anything does.
+  BottleneckKind test_link_limit(const TileAccount& account, const AdmissionLoad& load) const;
+  /// Returns what keeps the minimum `load` from fitting, besides the ledgers and the pool.
+  std::optional<Bottleneck> test_other_limits(const TileAccount& account,
+                                              const AdmissionLoad& load);
 
   const Network& network_;
   std::optional<RegionId> region_;
   UnitCosts unit_costs_;
   Reservations reservations_;
   CellBudgets cell_budgets_{network_, region_};
+  GatewayPool gateway_pool_{network_};
   std::vector<const TileAccount*> own_accounts_;
   std::uint64_t load_revision_ = 0;
   int user_count_ = 0;

@@ -11,8 +11,13 @@ constexpr float busy_fraction = 0.25F;
 }  // namespace
 
 double get_empty_capacity(TileLinks links, const Efficiency& efficiency, Constraint constraint) {
-  return sum_capacity(links, efficiency, constraint,
-                      [](const TileLink&) { return double{units_per_beam}; });
+  const auto get_units = [](const TileLink&) { return double{units_per_beam}; };
+  if (links.routes == nullptr) return sum_capacity(links, efficiency, constraint, get_units);
+  return RouteRoom(
+             links, efficiency, constraint, get_units,
+             [&](const TileLink& link) { return links.get_route(link).feeder_kbps; },
+             [&](GatewayId gateway) { return links.get_gateway_kbps(gateway); })
+      .get_capacity();
 }
 
 BeamLedger::BeamLedger(Constraint constraint)
@@ -21,18 +26,26 @@ BeamLedger::BeamLedger(Constraint constraint)
                         (constraint == Constraint::minimums ? 1 - sampling_margin : 1)) {}
 
 double BeamLedger::get_free_capacity(TileLinks links, const Efficiency& efficiency) const {
-  const double free_capacity = sum_capacity(
-      links, efficiency, constraint_, [&](const TileLink& link) { return get_free_units(link); });
+  const double free_capacity =
+      links.routes != nullptr
+          ? find_room(links, efficiency, 0).get_capacity()
+          : sum_capacity(links, efficiency, constraint_,
+                         [&](const TileLink& link) { return get_free_units(link); });
   if (free_capacity > 0) return free_capacity;
-  return -sum_capacity(links, efficiency, constraint_,
-                       [&](const TileLink& link) { return std::max(-get_balance(link), 0.0F); });
+  const double beam_overdraft =
+      sum_capacity(links, efficiency, constraint_,
+                   [&](const TileLink& link) { return std::max(-get_balance(link), 0.0F); });
+  return -std::max(beam_overdraft,
+                   links.routes != nullptr ? get_backhaul_overdraft(links, efficiency) : 0);
 }
 
 void BeamLedger::reserve_load(TileLinks links, const Efficiency& efficiency, double load,
-                              std::span<float> reserved_units, float slack_units) {
+                              std::span<float> reservation, float slack_units) {
   if (load <= 0 || links.empty()) {
     return;
   }
+  if (links.routes != nullptr)
+    return reserve_routed_load(links, efficiency, load, reservation, slack_units);
   link_loads_.resize(links.size());
   float total = 0;
   float largest = 0;
@@ -59,18 +72,20 @@ void BeamLedger::reserve_load(TileLinks links, const Efficiency& efficiency, dou
   for (std::size_t index = 0; index < links.size(); ++index) {
     const float units =
         fraction * link_loads_[index] / efficiency[links[index].snr_bin] + overdraft_units;
-    if (!reserved_units.empty()) reserved_units[index] = units;
+    if (!reservation.empty()) reservation[index] = units;
     add_free_units(links[index], -units);
   }
 }
 
-void BeamLedger::release_units(TileLinks links, std::span<const float> reserved_units) {
+void BeamLedger::release_reservation(TileLinks links, std::span<const float> reservation) {
   for (std::size_t index = 0; index < links.size(); ++index) {
-    add_free_units(links[index], reserved_units[index]);
+    add_free_units(links[index], reservation[index]);
   }
+  if (links.routes != nullptr) add_backhaul_use(links, reservation, -1);
 }
 
-bool BeamLedger::has_beam_reserved_above(TileLinks links, float fraction) const {
+bool BeamLedger::is_reserved_above(TileLinks links, float fraction) const {
+  if (links.routes != nullptr && has_backhaul_reserved_above(links, fraction)) return true;
   return std::ranges::any_of(links, [&](const TileLink& link) {
     return get_balance(link) < (1 - fraction) * units_per_beam;
   });

@@ -1,58 +1,15 @@
-// The unreserved units of satellite beams at one instant.
+// The unreserved units of satellite beams, and the use of their backhaul, at one instant.
 #pragma once
 
-#include <vector>
-
-#include "forecast/units.hpp"
+#include "forecast/route_room.hpp"
 
 namespace skylease::forecast {
 
-/// The two conditions of admission. Each has its own ledger.
-enum class Constraint : std::uint8_t {
-  minimums,  ///< The minimums fit after the loss of any one access node.
-  floors,    ///< The minimums and the best-effort floors fit, without a failure.
-};
-inline constexpr std::array all_constraints = {Constraint::minimums, Constraint::floors};
-
-template <typename Value>
-using PerConstraint = std::array<Value, all_constraints.size()>;
-
-/// Minimums leave this fraction of each beam free, for the error of sampling.
+/// Minimums leave this fraction of each beam, feeder and gateway free, for the error of sampling.
 inline constexpr float sampling_margin = 0.005F;
 
-/// A tile's link to one satellite.
-struct TileLink {
-  /// `slot * beams_per_satellite + beam`. Slots number the satellites that one sample has used.
-  std::uint32_t beam_index : 24 = 0;
-  std::uint32_t snr_bin : 8 = 0;
-};
-using TileLinks = std::span<const TileLink>;
-
-/// Several lists of links in one allocation.
-class LinkLists {
- public:
-  /// `append_links` appends the links of the new list to its argument.
-  void add_list(const auto& append_links) {
-    append_links(links_);
-    end_offsets_.push_back(links_.size());
-  }
-  void shrink_to_fit() { links_.shrink_to_fit(); }
-  std::size_t get_list_count() const { return end_offsets_.size(); }
-  /// The result is valid until the next call of another method above.
-  TileLinks get_list(std::size_t index) const {
-    return {links_.begin() + (index > 0 ? end_offsets_[index - 1] : 0),
-            links_.begin() + end_offsets_[index]};
-  }
-
- private:
-  std::vector<TileLink> links_;
-  std::vector<std::uint32_t> end_offsets_;
-};
-
-/// The reference units of a tile's load that one unit of a beam carries, by SNR bin.
-using Efficiency = std::array<float, snr_bin_count>;
-
-/// Returns the reference units that `links` carry under `constraint` with `get_units(link)` each.
+/// Returns the reference units that `links` carry under `constraint` with `get_units(link)` each,
+/// whatever their routes.
 template <typename GetUnits>
 double sum_capacity(TileLinks links, const Efficiency& efficiency, Constraint constraint,
                     GetUnits get_units) {
@@ -79,12 +36,19 @@ class BeamLedger {
   double get_free_capacity(TileLinks links, const Efficiency& efficiency) const;
 
   /// Reserves units that carry `load` under the constraint. A load that does not fit overdraws the
-  /// beams. The units reserved per link are written to `reserved_units` unless it is empty.
-  /// Each beam counts as having `slack_units` more than it has.
+  /// beams. `reservation` is empty, or gets `get_reservation_size(links)` values. Each beam counts
+  /// as having `slack_units` more than it has, and the backhaul likewise.
   void reserve_load(TileLinks links, const Efficiency& efficiency, double load,
-                    std::span<float> reserved_units = {}, float slack_units = 0);
-  void release_units(TileLinks links, std::span<const float> reserved_units);
-  bool has_beam_reserved_above(TileLinks links, float fraction) const;
+                    std::span<float> reservation = {}, float slack_units = 0);
+  void release_reservation(TileLinks links, std::span<const float> reservation);
+  /// A reservation has the units of each link, and with routes the rate of each link and gateway.
+  static std::size_t get_reservation_size(TileLinks links) {
+    return links.routes == nullptr ? links.size() : 2 * links.size() + list_gateways(links).size();
+  }
+  /// True if that holds for any beam, feeder or gateway of `links`.
+  bool is_reserved_above(TileLinks links, float fraction) const;
+  /// Returns what keeps `load` more reference units from fitting, without an epoch.
+  Bottleneck find_bottleneck(TileLinks links, const Efficiency& efficiency, double load) const;
 
  private:
   double get_free_units(const TileLink& link) const { return std::max(get_balance(link), 0.0F); }
@@ -98,9 +62,23 @@ class BeamLedger {
     free_units_[link.beam_index] += units;
   }
 
+  // These require routes. A balance is negative if more than `usable_fraction` is reserved.
+  double get_feeder_balance_kbps(TileLinks links, const TileLink& link,
+                                 double usable_fraction) const;
+  double get_gateway_balance_kbps(TileLinks links, GatewayId gateway, double usable_fraction) const;
+  RouteRoom find_room(TileLinks links, const Efficiency& efficiency, float slack_units) const;
+  /// In reference units.
+  double get_backhaul_overdraft(TileLinks links, const Efficiency& efficiency) const;
+  void reserve_routed_load(TileLinks links, const Efficiency& efficiency, double load,
+                           std::span<float> reservation, float slack_units);
+  void add_backhaul_use(TileLinks links, std::span<const float> reservation, int sign);
+  bool has_backhaul_reserved_above(TileLinks links, float fraction) const;
+
   Constraint constraint_;
   float empty_beam_units_;
   std::vector<float> free_units_;
+  std::vector<double> used_feeder_kbps_;  ///< By slot.
+  std::vector<double> used_gateway_kbps_;
   std::vector<float> link_loads_;  ///< A buffer of `reserve_load`.
 };
 

@@ -3,19 +3,28 @@
 namespace skylease::forecast {
 
 LocalSky::LocalSky(const Network& network, Epoch epoch, std::span<const AccessNodeId> satellites)
-    : network_(&network), interval_(network, epoch, satellites) {
+    : network_(&network), routes_{&network}, interval_(network, epoch, satellites) {
   frames_.reserve(satellites.size());
   set_epoch(epoch);
 }
 
 void LocalSky::set_epoch(Epoch epoch) {
   frames_.clear();
-  for (const auto& [satellite, start, end] : interval_.get_motions()) {
+  routes_.by_slot.clear();
+  const bool needs_routes = has_routes(*network_);
+  for (const SatelliteMotion& motion : interval_.get_motions()) {
+    const auto& [satellite, start, end] = motion;
     if (!network_->get_satellite(satellite).lifetime.contains(epoch)) continue;
     const auto frame = epoch == get_interval_start(epoch)
                            ? *start
                            : compute_orbit_frame(*network_, satellite, get_epoch_start(epoch));
-    if (frame) frames_.emplace_back(satellite, *frame);
+    if (!frame) continue;
+    if (needs_routes) {
+      std::optional<Route> route = find_route(*network_, motion);
+      if (!route) continue;
+      routes_.by_slot.push_back(std::move(*route));
+    }
+    frames_.emplace_back(satellite, *frame);
   }
 }
 

@@ -21,6 +21,7 @@ class LocalSky {
   void set_epoch(Epoch epoch);
 
   std::size_t get_satellite_count() const { return frames_.size(); }
+  const Routes& get_routes() const { return routes_; }
   /// Without `counts_in_line_events`, it omits the interference between satellites if that saves
   /// time.
   Penalties compute_penalties(const Vec3& centre, bool counts_in_line_events = true) const;
@@ -33,6 +34,7 @@ class LocalSky {
  private:
   const Network* network_;
   std::vector<std::pair<AccessNodeId, SatelliteFrame>> frames_;
+  Routes routes_;  ///< Parallel to `frames_`, or empty.
   IntervalFrames interval_;
 };
 

@@ -1,6 +1,7 @@
 #include "forecast/orbit_table.hpp"
 
 #include "core/work.hpp"
+#include "topology/backhaul.hpp"
 
 namespace skylease::forecast {
 namespace {
@@ -24,6 +25,7 @@ void OrbitTable::set_range(Epoch start_epoch, Epoch end_epoch, Epoch interval_ep
   samples_.erase(samples_.begin(), std::ranges::find(samples_, start_epoch, &Sample::epoch));
   samples_.resize(std::min(samples_.size(), sample_count_));
   candidates_by_sector_ = std::vector<Memo<Candidates>>(sector_count);
+  contacts_ = std::make_unique<decltype(contacts_)::element_type>();
   ++revision_;
 }
 
@@ -103,6 +105,28 @@ std::vector<Pass> OrbitTable::list_passes(const Vec3& point) const {
   // With its share of the search, and of the sorting in a `PassSchedule`.
   charge_work(Work::satellite_test, 8 * passes.size());
   return passes;
+}
+
+std::vector<std::vector<Contact>> OrbitTable::find_all_contacts() const {
+  std::vector<std::vector<Contact>> contacts(network_.satellites.size());
+  std::vector<Vec3> positions(samples_.size());
+  for (std::size_t index = 0; index < contacts.size(); ++index) {
+    if (!is_bent_pipe(network_, network_.get_satellite_id(index))) continue;
+    std::ranges::transform(samples_, positions.begin(), [&](const Sample& sample) {
+      const auto [x_km, y_km, z_km] = sample.footprints[index].position;
+      return Vec3{x_km, y_km, z_km};
+    });
+    contacts[index] = find_contacts(network_, index, positions, start_epoch_, interval_epochs_);
+  }
+  return contacts;
+}
+
+PassSchedule OrbitTable::find_passes(const Vec3& point, Epoch first_epoch) const {
+  first_epoch = std::max(first_epoch, start_epoch_);
+  if (!has_bent_pipes(network_)) return {list_passes(point), first_epoch, end_epoch_};
+  return make_bent_pipe_schedule(network_, list_passes(point),
+                                 contacts_->get_value([&] { return find_all_contacts(); }),
+                                 first_epoch, end_epoch_);
 }
 
 std::vector<AccessNodeId> OrbitTable::find_satellites(std::uint32_t group, Epoch epoch) const {

@@ -5,7 +5,7 @@
 #include <boost/dynamic_bitset.hpp>
 
 #include "forecast/float_geometry.hpp"
-#include "forecast/pass_schedule.hpp"
+#include "forecast/gateway_contacts.hpp"
 #include "forecast/workers.hpp"
 
 namespace skylease::forecast {
@@ -32,9 +32,7 @@ class OrbitTable {
   std::vector<Pass> list_passes(const Vec3& point) const;
   /// The periods of the result start no earlier than `first_epoch`.
   PassSchedule find_passes(const Vec3& point,
-                           Epoch first_epoch = std::numeric_limits<Epoch>::min()) const {
-    return {list_passes(point), std::max(first_epoch, start_epoch_), end_epoch_};
-  }
+                           Epoch first_epoch = std::numeric_limits<Epoch>::min()) const;
   /// Returns a superset of the satellites that cover a tile of `group` at `epoch`, ascending.
   /// `epoch` is one of the table's instants.
   std::vector<AccessNodeId> find_satellites(std::uint32_t group, Epoch epoch) const;
@@ -54,6 +52,7 @@ class OrbitTable {
 
   Sample compute_sample(Epoch epoch) const;
   const Candidates& find_candidates(std::uint32_t group) const;
+  std::vector<std::vector<Contact>> find_all_contacts() const;
   ArcClearances get_clearances(std::size_t arc_index, std::size_t satellite,
                                const FloatPoint& point) const;
 
@@ -65,6 +64,7 @@ class OrbitTable {
   std::uint32_t revision_ = 0;
   std::vector<Sample> samples_;
   std::vector<Memo<Candidates>> candidates_by_sector_;
+  std::unique_ptr<Memo<std::vector<std::vector<Contact>>>> contacts_;  ///< By satellite.
 };
 
 }  // namespace skylease::forecast

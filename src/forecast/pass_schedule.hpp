@@ -72,7 +72,16 @@ struct Period {
 struct PassSchedule {
   PassSchedule(std::vector<Pass> unsorted_passes, Epoch start_epoch, Epoch end_epoch);
 
+  const PassTable& get_usable_passes() const { return usable_passes ? *usable_passes : passes; }
+
   PassTable passes;
+  /// With bent pipes, the parts of `passes` that reach a gateway. Periods count only those.
+  std::optional<PassTable> usable_passes;
+  /// With bent pipes, periods whose `satellite_count` is that of `TileLinks::count_paths`,
+  /// ascending.
+  std::vector<Period> path_periods;
+  /// With bent pipes, periods by the rate that their gateways carry after a failure, ascending.
+  std::vector<std::pair<double, Period>> gateway_periods;
   std::vector<Period> periods;  ///< Those with coverage, the fewest satellites first.
   /// The start of a period without coverage, if there is any.
   std::optional<Epoch> gap_epoch;

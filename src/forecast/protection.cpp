@@ -1,6 +1,7 @@
 #include "forecast/protection.hpp"
 
 #include "core/random.hpp"
+#include "forecast/gateway_pool.hpp"
 
 namespace skylease::forecast {
 namespace {
@@ -20,6 +21,8 @@ std::optional<Network> make_subset(const Network& network) {
                  .elevation_mask_deg = network.elevation_mask_deg,
                  .gso_avoidance_deg = network.gso_avoidance_deg,
                  .frequency_plan = FrequencyPlan::orthogonal,
+                 .payloads = network.payloads,
+                 .gateways = network.gateways,
                  .regions = network.regions,
                  .region_runs = network.region_runs};
   for (std::size_t index = 0; index < network.satellites.size(); ++index) {
@@ -47,6 +50,7 @@ ProtectionCache::ProtectionCache(const Network& network, const ForecastHorizon& 
 }
 
 bool ProtectionCache::is_protected(const LatLon& position, Epoch epoch) {
+  if (!has_spare_gateway(network_, epoch)) return false;
   std::unique_lock lock(mutex_);
   if (std::exchange(cells_epoch_, epoch) != epoch) cells_.set_epoch(epoch);
   const TileId tile = get_tile(to_position(position));
@@ -77,7 +81,7 @@ std::size_t ProtectionCache::count_satellites(std::optional<CapacityForecast>& f
                                               const Network& network, TileId tile) const {
   if (!forecast) forecast.emplace(network, tunables_, horizon_);
   forecast->evaluate_request({.tile = tile, .terms = {.min_rate_bps = 1}}, period_.start_epoch);
-  return forecast->get_min_satellite_count(tile);
+  return forecast->get_min_path_count(tile);
 }
 
 Epoch ProtectionCache::get_period_start(Epoch epoch) const {

@@ -66,7 +66,7 @@ void RebuildCycle::handle_refusal(const BeamReach& reach, const TileAccount& acc
   double held_load = 0;
   double released_load = 0;
   for (const TileAccount* other :
-       accounts_.find_accounts_within(account.centre, reach.get_max_beam_diameter_km())) {
+       accounts_.find_accounts_within(account.centre, reach.get_reach_km())) {
     held_load += other->get_quota(constraint).get_held_load();
     released_load += other->get_released_load(constraint);
   }

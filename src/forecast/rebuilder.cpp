@@ -35,16 +35,16 @@ Packing::Packing(const RegularSample& sample, AccountTable& accounts, PackedLoad
     placements_.push_back({&account});
   }
   for (std::size_t index = 0; index < placements_.size(); ++index)
-    placements_[index].links = regular_links_.get_list(index);
+    placements_[index].links = regular_links_.get_list(index, sample.get_routes());
   place_loads(sample);
 }
 
-Packing::Packing(const Sample& sample, std::size_t sample_index, std::span<const Member> members,
-                 PackedLoad load)
+Packing::Packing(const LocalSample& sample, std::size_t sample_index,
+                 std::span<const Member> members, PackedLoad load)
     : load_(load) {
   placements_.reserve(members.size());
   for (const auto& [account, links] : members)
-    placements_.push_back({account, links->get_list(sample_index)});
+    placements_.push_back({account, links->get_list(sample_index, sample.get_routes())});
   place_loads(sample);
 }
 
@@ -79,33 +79,35 @@ void Packing::place_constraint(Constraint constraint) {
     TileLinks links;
     const Efficiency* efficiency = nullptr;
     double load = 0;
-    std::size_t offset = 0;  ///< In `reserved_units`.
+    std::size_t offset = 0;  ///< In `amounts`.
+    std::size_t size = 0;
   };
   std::vector<Reservation> reservations;
-  std::size_t link_count = 0;
+  std::size_t amount_count = 0;
   for (const auto& [account, links] : placements_) {
     const double load = get_load(*account, constraint, load_);
     if (load <= 0) continue;
-    reservations.push_back({links, &account->get_quota(constraint).efficiency, load, link_count});
-    link_count += links.size();
+    reservations.push_back({links, &account->get_quota(constraint).efficiency, load, amount_count,
+                            BeamLedger::get_reservation_size(links)});
+    amount_count += reservations.back().size;
   }
-  std::vector<float> reserved_units(link_count);
-  const auto get_units = [&](const Reservation& reservation) {
-    return std::span(reserved_units).subspan(reservation.offset, reservation.links.size());
+  std::vector<float> amounts(amount_count);
+  const auto get_amounts = [&](const Reservation& reservation) {
+    return std::span(amounts).subspan(reservation.offset, reservation.size);
   };
   BeamLedger& ledger = ledgers_[to_index(constraint)];
   for (const Reservation& each : reservations)
-    ledger.reserve_load(each.links, *each.efficiency, each.load, get_units(each));
+    ledger.reserve_load(each.links, *each.efficiency, each.load, get_amounts(each));
   // The order of placement can fill or overdraw beams while others have room. Placing their tiles
   // again moves those that have an alternative, which frees capacity for those that have none.
   for (const float slack_fraction : repair_slack_fractions) {
     bool has_full_beam = false;
     work_ += account_work * reservations.size();
     for (const Reservation& each : reservations) {
-      if (!ledger.has_beam_reserved_above(each.links, nearly_full_fraction)) continue;
+      if (!ledger.is_reserved_above(each.links, nearly_full_fraction)) continue;
       has_full_beam = true;
-      ledger.release_units(each.links, get_units(each));
-      ledger.reserve_load(each.links, *each.efficiency, each.load, get_units(each),
+      ledger.release_reservation(each.links, get_amounts(each));
+      ledger.reserve_load(each.links, *each.efficiency, each.load, get_amounts(each),
                           units_per_beam * slack_fraction);
       work_ += each.links.size() / 4;
     }

@@ -21,7 +21,7 @@ class Packing {
     const TileAccount* account = nullptr;
     LinkLists* links = nullptr;
   };
-  Packing(const Sample& sample, std::size_t sample_index, std::span<const Member> members,
+  Packing(const LocalSample& sample, std::size_t sample_index, std::span<const Member> members,
           PackedLoad load);
 
   /// Returns the tiles of `area` that have a load, with their links.

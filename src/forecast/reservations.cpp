@@ -154,6 +154,7 @@ Fit Reservations::try_reserve(TileAccount& account, Constraint constraint, const
   if (lacks_samples) local_sampler_.apply_scanned_limit(account);
   if (account.get_required(constraint, load) > quota.limit) {
     if (uses_scans && !lacks_samples) local_sampler_.record_refusal(account);
+    if (uses_scans) account.bottleneck = find_bottleneck(*survey);
     handle_refusal(account, constraint);
     return Fit::exceeds_limit;
   }
@@ -215,7 +216,7 @@ std::size_t Reservations::reserve_unconditionally(std::span<const std::uint32_t>
     grow_surveyed_quotas(survey);
     if (account.get_quota(Constraint::minimums).overdraft == 0) continue;
     for (TileAccount* other :
-         accounts_.find_accounts_within(account.centre, beam_reach_.get_max_beam_diameter_km())) {
+         accounts_.find_accounts_within(account.centre, beam_reach_.get_reach_km())) {
       Quota& quota = other->quotas[to_index(Constraint::minimums)];
       quota.is_verified = false;
       quota.shares_overdraft = true;
@@ -242,16 +243,17 @@ void Reservations::refresh_account(TileAccount& account, bool needs_own_search) 
   update_limits(surveyor_.survey_tiles(std::array{&account}, epoch_, needs_own_search).front());
 }
 
-ShortfallSearch Reservations::make_shortfall_search(bool tolerates_error) {
+ShortfallSearch Reservations::make_shortfall_search(const GatewayPool& gateway_pool,
+                                                    bool tolerates_error) {
   return {network_,
           beam_reach_,
           window_,
           accounts_,
+          gateway_pool,
           has_dense_sky_,
           tolerates_error,
           [this](std::uint32_t index) {
-            return reserve_unconditionally({&index, 1});
-          }};
+            return reserve_unconditionally({&index, 1}); }};
 }
 
 }  // namespace skylease::forecast

@@ -51,7 +51,7 @@ class Reservations {
   void reserve_backlog();
   /// Updates the outlook and the limits. See `TileSurveyor::survey_tiles`.
   void refresh_account(TileAccount& account, bool needs_own_search);
-  ShortfallSearch make_shortfall_search(bool tolerates_error);
+  ShortfallSearch make_shortfall_search(const GatewayPool& gateway_pool, bool tolerates_error);
 
  private:
   struct Growth {

@@ -9,13 +9,14 @@ namespace {
 
 std::vector<AccessNodeId> find_satellites_near(const Network& network, Epoch epoch,
                                                const Vec3& centre, double radius_km) {
-  const double radius_angle = 2 * std::asin(radius_km / (2 * earth_radius_km));
+  const double radius_angle = 2 * std::asin(std::min(1.0, radius_km / (2 * earth_radius_km)));
   std::vector<AccessNodeId> satellites;
   for (std::size_t index = 0; index < network.satellites.size(); ++index) {
     const auto frame =
         compute_satellite_frame(network, network.get_satellite_id(index), get_epoch_start(epoch));
     if (frame && dot(frame->position, centre) >=
-                     std::cos(std::acos(frame->cos_footprint_angle) + radius_angle) *
+                     std::cos(std::min(std::numbers::pi,
+                                       std::acos(frame->cos_footprint_angle) + radius_angle)) *
                          frame->radius_km * earth_radius_km) {
       satellites.push_back(network.get_satellite_id(index));
     }
@@ -27,18 +28,28 @@ std::vector<AccessNodeId> find_satellites_near(const Network& network, Epoch epo
 
 RegularSample::RegularSample(const Network& network, Epoch epoch,
                              const FootprintTable& footprint_table)
-    : Sample{epoch}, network_(&network), footprint_table_(&footprint_table) {}
+    : Sample{epoch}, network_(&network), footprint_table_(&footprint_table), routes_{&network} {}
 
 void RegularSample::add_group(std::uint32_t group, const OrbitTable& orbits) {
   std::vector<std::uint32_t>& group_slots = slots_by_group_[group];
   for (const AccessNodeId satellite : orbits.find_satellites(group, epoch)) {
-    const auto [entry, inserted] = slots_.try_emplace(satellite, frames_.size());
-    if (inserted) {
-      satellites_.push_back(satellite);
-      frames_.emplace_back(compute_frame(entry->second));
-    }
-    group_slots.push_back(entry->second);
+    const auto [entry, inserted] = slots_.try_emplace(satellite);
+    if (inserted) entry->second = add_slot(satellite);
+    if (entry->second) group_slots.push_back(*entry->second);
   }
+}
+
+std::optional<std::uint32_t> RegularSample::add_slot(AccessNodeId satellite) {
+  if (has_routes(*network_)) {
+    const IntervalFrames interval(*network_, epoch, {&satellite, 1});
+    if (interval.get_motions().empty()) return std::nullopt;
+    std::optional<Route> route = find_route(*network_, interval.get_motions().front());
+    if (!route) return std::nullopt;
+    routes_.by_slot.push_back(std::move(*route));
+  }
+  satellites_.push_back(satellite);
+  frames_.emplace_back(compute_frame(frames_.size()));
+  return frames_.size() - 1;
 }
 
 void RegularSample::add_bands(FootprintTable& footprint_table) {

@@ -51,17 +51,21 @@ class RegularSample : public Sample {
   void add_bands(FootprintTable& footprint_table);
   /// Requires both for the group of `tile`.
   void append_links(TileId tile, const Vec3& centre, std::vector<TileLink>& links) const;
+  const Routes& get_routes() const { return routes_; }
   std::size_t get_frame_count() const { return frames_.size(); }
 
  private:
+  /// Returns nothing for a bent pipe that sees no gateway.
+  std::optional<std::uint32_t> add_slot(AccessNodeId satellite);
   SatelliteFrame compute_frame(std::size_t slot) const;
 
   const Network* network_;
   const FootprintTable* footprint_table_;
   /// Only satellites near a group have a slot, which keeps the ledgers of a region small.
-  boost::unordered_flat_map<AccessNodeId, std::uint32_t> slots_;
+  boost::unordered_flat_map<AccessNodeId, std::optional<std::uint32_t>> slots_;
   std::vector<FootprintTable::Frame> frames_;  ///< By slot, like the next.
   std::vector<AccessNodeId> satellites_;
+  Routes routes_;
   std::size_t added_band_count_ = 0;  ///< Of `frames_`.
   boost::unordered_flat_map<std::uint32_t, std::vector<std::uint32_t>> slots_by_group_;
 };
@@ -69,6 +73,8 @@ class RegularSample : public Sample {
 /// Only local samples know in-line events: one spans a few tiles, so it limits only concentrated
 /// loads.
 struct LocalSample : Sample {
+  const Routes& get_routes() const { return sky.get_routes(); }
+
   LocalSky sky;
 };
 

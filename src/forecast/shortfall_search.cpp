@@ -54,8 +54,9 @@ std::size_t ShortfallSearch::check_account(std::uint32_t index, Epoch epoch) {
   if (counts.total == 0 && load.minimum == 0) return 1;
   const std::size_t work = survey_account_(index);
   if (counts.total == 0) return work;
+  record_excess(account, gateway_pool_.get_excess_share(), epoch);
   const Outlook& outlook = account.outlook;
-  if (outlook.min_satellite_count < 2) {
+  if (outlook.min_path_count < 2) {
     const double excess_count = account.demand.get_cell_excess_share() * counts.with_cell +
                                 (account.is_covered ? 0 : counts.total - counts.with_cell);
     record_excess(account, excess_count / counts.total,

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "forecast/contention.hpp"
+#include "forecast/gateway_pool.hpp"
 #include "forecast/rebuilder.hpp"
 
 namespace skylease::forecast {
@@ -13,12 +14,13 @@ class ShortfallSearch {
  public:
   /// `survey_account` surveys the account at an index, and returns the work done.
   ShortfallSearch(const Network& network, const BeamReach& reach, ForecastWindow& window,
-                  AccountTable& accounts, bool has_dense_sky, bool tolerates_error,
-                  std::function<std::size_t(std::uint32_t)> survey_account)
+                  AccountTable& accounts, const GatewayPool& gateway_pool, bool has_dense_sky,
+                  bool tolerates_error, std::function<std::size_t(std::uint32_t)> survey_account)
       : network_(network),
         reach_(reach),
         window_(window),
         accounts_(accounts),
+        gateway_pool_(gateway_pool),
         has_dense_sky_(has_dense_sky),
         tolerates_error_(tolerates_error),
         survey_account_(std::move(survey_account)) {}
@@ -47,6 +49,7 @@ class ShortfallSearch {
   const BeamReach& reach_;
   ForecastWindow& window_;
   AccountTable& accounts_;
+  const GatewayPool& gateway_pool_;
   bool has_dense_sky_;
   bool tolerates_error_;
   std::function<std::size_t(std::uint32_t)> survey_account_;

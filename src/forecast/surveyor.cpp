@@ -5,8 +5,6 @@
 namespace skylease::forecast {
 namespace {
 
-using InstantLinks = std::span<const std::vector<TileLink>>;
-
 constexpr double infinity = std::numeric_limits<double>::infinity();
 
 /// The tightest instants are searched for a tile that is heavy, or that sees at most this many
@@ -26,8 +24,12 @@ constexpr std::size_t search_work_factor = 6;
 
 constexpr double contended_fraction = 0.5;
 
-Efficiency get_efficiency(const UnitProfile& profile, double derating = 1) {
+Efficiency get_efficiency(const UnitProfile& profile, double backhaul_kbps, double derating = 1) {
   Efficiency efficiency{};
+  efficiency.kbps_per_unit =
+      static_cast<float>((profile[reference_bin] > 0 ? backhaul_kbps / profile[reference_bin]
+                                                     : reference_unit_rate_kbps) /
+                         derating);
   std::ranges::transform(profile, efficiency.begin(), [&](double units) {
     return static_cast<float>(units > 0 && profile[reference_bin] > 0
                                   ? derating * profile[reference_bin] / units
@@ -37,48 +39,58 @@ Efficiency get_efficiency(const UnitProfile& profile, double derating = 1) {
 }
 
 /// Returns infinity if no instant is covered.
-double find_tightest_capacity(InstantLinks instants, const Efficiency& efficiency,
+double find_tightest_capacity(const TightInstants& instants, const Efficiency& efficiency,
                               Constraint constraint) {
   double tightest = infinity;
-  for (const TileLinks links : instants) {
-    if (!links.empty()) {
-      tightest = std::min(tightest, get_empty_capacity(links, efficiency, constraint));
-    }
-  }
+  for (const TightInstants::Instant& instant : instants.covered)
+    tightest = std::min(tightest, get_empty_capacity(instant.get_links(), efficiency, constraint));
   return tightest;
 }
 
 /// Returns the least capacity after a failure, and its instant. Requires an instant.
-std::pair<double, TightestInstant> find_tightest_instant(const TightInstants& instants,
-                                                         const Efficiency& efficiency) {
-  std::pair<double, TightestInstant> tightest{infinity, {}};
-  for (std::size_t index = 0; index < instants.links.size(); ++index) {
-    const TileLinks links = instants.links[index];
-    const double capacity = get_empty_capacity(links, efficiency, Constraint::minimums);
-    if (capacity < tightest.first) tightest = {capacity, {instants.epochs[index], links.size()}};
+std::pair<double, const TightInstants::Instant*> find_tightest_instant(
+    const TightInstants& instants, const Efficiency& efficiency) {
+  std::pair<double, const TightInstants::Instant*> tightest{infinity, nullptr};
+  for (const TightInstants::Instant& instant : instants.covered) {
+    const double capacity =
+        get_empty_capacity(instant.get_links(), efficiency, Constraint::minimums);
+    if (capacity < tightest.first) tightest = {capacity, &instant};
   }
   return tightest;
 }
 
-void merge_into_outlook(TileLinks links, Outlook& outlook) {
+/// Lowers the outlook's SNRs to those of the best `links` without `failed_gateway`, or else
+/// without the best link.
+void merge_link_snrs(TileLinks links, std::optional<GatewayId> failed_gateway, Outlook& outlook) {
   constexpr double no_link_snr_db = -100;
-  outlook.min_satellite_count = std::min(outlook.min_satellite_count, links.size());
   std::array<double, max_links_per_user + 1> best_snrs_db{};
   best_snrs_db.fill(no_link_snr_db);
   for (const TileLink& link : links) {
     double snr_db = get_bin_snr_db(link.snr_bin);
-    if (snr_db <= best_snrs_db.back()) continue;
+    if (snr_db <= best_snrs_db.back() ||
+        (failed_gateway && links.find_sole_gateway(link) == failed_gateway))
+      continue;
     for (double& best_db : best_snrs_db) {
       const double lower_db = std::min(best_db, snr_db);
       best_db = std::max(best_db, snr_db);
       snr_db = lower_db;
     }
   }
-  const int failed_count = links.size() > 1 ? 1 : 0;
-  for (int rank = 0; !links.empty() && rank < max_links_per_user; ++rank) {
+  if (best_snrs_db.front() == no_link_snr_db) return;
+  const int failed_count = !failed_gateway && links.size() > 1 ? 1 : 0;
+  for (int rank = 0; rank < max_links_per_user; ++rank) {
     outlook.link_snrs_db[rank] =
         std::min<float>(outlook.link_snrs_db[rank], best_snrs_db[failed_count + rank]);
   }
+}
+
+void merge_into_outlook(TileLinks links, Outlook& outlook) {
+  outlook.min_path_count = std::min(outlook.min_path_count, links.count_paths());
+  merge_link_snrs(links, std::nullopt, outlook);
+  if (links.routes == nullptr) return;
+  for (const GatewayId gateway : list_gateways(links)) merge_link_snrs(links, gateway, outlook);
+  for (const TileLink& link : links)
+    outlook.min_feeder_kbps = std::min(outlook.min_feeder_kbps, links.get_route(link).feeder_kbps);
 }
 
 /// `position` is in the group of `tile`.
@@ -90,15 +102,19 @@ LinkLists find_regular_links(const ForecastWindow& window, TileId tile, const Ve
   return lists;
 }
 
-double find_free_capacity(const Survey& survey, Constraint constraint) {
+/// Returns the least free capacity and its instant, or infinity and null.
+std::pair<double, const Survey::Instant*> find_free_capacity(const Survey& survey,
+                                                             Constraint constraint) {
   const Efficiency& efficiency = survey.account->get_quota(constraint).efficiency;
-  double free_capacity = infinity;
-  for (const auto& [sample, links] : survey.instants) {
+  std::pair<double, const Survey::Instant*> least{infinity, nullptr};
+  for (const Survey::Instant& instant : survey.instants) {
+    const auto& [sample, links] = instant;
     if (links.empty() || !sample->checks_constraint(constraint)) continue;
-    free_capacity = std::min(
-        free_capacity, sample->ledgers[to_index(constraint)].get_free_capacity(links, efficiency));
+    const double capacity =
+        sample->ledgers[to_index(constraint)].get_free_capacity(links, efficiency);
+    if (capacity < least.first) least = {capacity, &instant};
   }
-  return free_capacity;
+  return least;
 }
 
 }  // namespace
@@ -150,8 +166,9 @@ void TileSurveyor::find_links(Survey& survey) const {
   survey.regular_links = find_regular_links(window_, account.tile, account.centre);
   const auto add_instants = [&](auto& samples, const LinkLists& links) {
     for (std::size_t index = 0; index < samples.size(); ++index) {
-      survey.instants.push_back({&samples[index], links.get_list(index)});
-      survey.work += 1 + links.get_list(index).size();
+      survey.instants.push_back(
+          {&samples[index], links.get_list(index, samples[index].get_routes())});
+      survey.work += 1 + survey.instants.back().links.size();
     }
   };
   add_instants(window_.get_samples(), survey.regular_links);
@@ -169,18 +186,19 @@ void TileSurveyor::survey_floors(Survey& survey, Epoch epoch) const {
   if (!is_sampled) {
     // A short pass can lie between two samples.
     survey.work += refresh_tight_instants(account, epoch);
-    account.is_covered = !account.tight_instants.links.empty();
+    account.is_covered = !account.tight_instants.covered.empty();
   }
   if (!account.counts_floors) return;
   const auto& [minimum_profile, best_effort_profile] = account.demand.get_profiles();
   UnitProfile profile{};
   std::ranges::transform(minimum_profile, best_effort_profile, profile.begin(), std::plus{});
   Efficiency& efficiency = account.quotas[to_index(Constraint::floors)].efficiency;
-  efficiency = get_efficiency(profile);
+  const auto [minimum_kbps, best_effort_kbps] = account.demand.get_backhaul_kbps();
+  efficiency = get_efficiency(profile, minimum_kbps + best_effort_kbps);
   double& capacity = survey.sampled_capacities[to_index(Constraint::floors)];
-  capacity = is_sampled ? infinity
-                        : find_tightest_capacity(account.tight_instants.links, efficiency,
-                                                 Constraint::floors);
+  capacity = is_sampled
+                 ? infinity
+                 : find_tightest_capacity(account.tight_instants, efficiency, Constraint::floors);
   for (const auto& [sample, links] : std::span(survey.instants).first(regular_sample_count)) {
     if (!links.empty())
       capacity = std::min(capacity, get_empty_capacity(links, efficiency, Constraint::floors));
@@ -194,11 +212,13 @@ void TileSurveyor::survey_minimums(Survey& survey, Epoch epoch, bool needs_own_s
     outlook = {.sparsest_epoch = epoch};
     return;
   }
-  outlook.min_satellite_count = std::numeric_limits<std::size_t>::max();
+  outlook.min_path_count = std::numeric_limits<std::size_t>::max();
   outlook.sparsest_epoch = epoch;
+  outlook.min_feeder_kbps = unlimited_kbps;
   outlook.link_snrs_db.fill(std::numeric_limits<float>::max());
   const UnitProfile& profile = account.demand.get_profiles().minimum;
-  const Efficiency efficiency = get_efficiency(profile);
+  const double backhaul_kbps = account.demand.get_backhaul_kbps().minimum;
+  const Efficiency efficiency = get_efficiency(profile, backhaul_kbps);
   double sampled = infinity;
   double intact = infinity;
   for (const auto& [sample, links] : survey.instants) {
@@ -209,38 +229,39 @@ void TileSurveyor::survey_minimums(Survey& survey, Epoch epoch, bool needs_own_s
     if (capacity >= sampled) continue;
     sampled = capacity;
     outlook.tightest = {sample->epoch, links.size()};
+    survey.tightest_links = links;
   }
   survey.sampled_capacities[to_index(Constraint::minimums)] = sampled;
   double surviving = sampled;
   const auto merge_instants = [&](const TightInstants& instants, bool is_own_search) {
-    if (instants.links.empty() && !instants.gap_epoch) return;
-    if (instants.get_min_satellite_count() <= outlook.min_satellite_count) {
-      outlook.min_satellite_count = instants.get_min_satellite_count();
+    if (instants.covered.empty() && !instants.gap_epoch) return;
+    if (instants.get_min_path_count() <= outlook.min_path_count) {
+      outlook.min_path_count = instants.get_min_path_count();
       outlook.sparsest_epoch = instants.find_sparsest_epoch();
     }
-    for (std::size_t index = 0; index < instants.links.size(); ++index) {
-      const TileLinks links = instants.links[index];
+    for (const TightInstants::Instant& instant : instants.covered) {
+      const TileLinks links = instant.get_links();
       merge_into_outlook(links, outlook);
       const double capacity = get_empty_capacity(links, efficiency, Constraint::minimums);
       if (capacity >= surviving) continue;
       surviving = capacity;
-      outlook.tightest = {instants.epochs[index], links.size()};
+      outlook.tightest = {instant.epoch, links.size()};
+      survey.tightest_links = links;
       if (is_own_search) add_surviving_links(links, account.limiting_links.emplace());
     }
-    intact =
-        std::min(intact, find_tightest_capacity(instants.links, efficiency, Constraint::floors));
+    intact = std::min(intact, find_tightest_capacity(instants, efficiency, Constraint::floors));
   };
   std::size_t& work = survey.work;
   const SectorInstants* const sector =
       needs_own_search || profile[reference_bin] >= concentrated_load_fraction * sampled
           ? nullptr
           : find_sector_instants(account, epoch, work);
-  const bool is_dense = is_derating_ && outlook.min_satellite_count > dense_satellite_count;
-  if (needs_own_search || outlook.min_satellite_count <= sparse_satellite_count ||
+  const bool is_dense = is_derating_ && outlook.min_path_count > dense_satellite_count;
+  if (needs_own_search || outlook.min_path_count <= sparse_satellite_count ||
       profile[reference_bin] >= heavy_load_fraction * sampled ||
       (is_derating_ && outlook.is_contended && !is_dense) ||
-      (!sector && find_group_instants(account.tile, work).get_min_satellite_count() <=
-                      sparse_satellite_count)) {
+      (!sector &&
+       find_group_instants(account.tile, work).get_min_path_count() <= sparse_satellite_count)) {
     if (!sector) {
       work += refresh_later_instants(account);
       merge_instants(account.later_instants, /*is_own_search=*/true);
@@ -258,15 +279,16 @@ void TileSurveyor::survey_minimums(Survey& survey, Epoch epoch, bool needs_own_s
   if (sector) {
     const auto [capacity, instant] = find_tightest_instant(sector->later, efficiency);
     const double ratio = capacity / find_tightest_instant(sector->first, efficiency).first;
-    if (ratio < 1) outlook.tightest = instant;
+    if (ratio < 1) outlook.tightest = {instant->epoch, instant->links.size()};
     surviving *= std::min(1.0, ratio);
     intact *= std::min(1.0, ratio);
   }
   outlook.surviving_capacity = surviving;
   outlook.surviving_fraction = surviving / intact;
   account.quotas[to_index(Constraint::minimums)].efficiency =
-      is_derating_ && sampled < infinity ? get_efficiency(profile, surviving / sampled)
-                                         : efficiency;
+      is_derating_ && sampled < infinity
+          ? get_efficiency(profile, backhaul_kbps, surviving / sampled)
+          : efficiency;
 }
 
 void TileSurveyor::update_limits(const Survey& survey, const PerConstraint<double>& free_capacities,
@@ -317,7 +339,7 @@ std::size_t TileSurveyor::refresh_later_instants(TileAccount& account) const {
 const TileSurveyor::SectorInstants* TileSurveyor::find_sector_instants(const TileAccount& account,
                                                                        Epoch epoch,
                                                                        std::size_t& work) const {
-  if (!is_derating_ || account.outlook.min_satellite_count <= dense_satellite_count ||
+  if (!is_derating_ || account.outlook.min_path_count <= dense_satellite_count ||
       window_.get_later_orbits().is_empty())
     return nullptr;
   const SectorInstants& sector = instants_by_sector_.at(get_sector(account.tile)).get_value([&] {
@@ -327,8 +349,8 @@ const TileSurveyor::SectorInstants* TileSurveyor::find_sector_instants(const Til
     work += get_search_work(instants.first) + get_search_work(instants.later);
     return instants;
   });
-  const bool stays_dense = !sector.first.links.empty() && !sector.later.links.empty() &&
-                           sector.later.get_min_satellite_count() > dense_satellite_count / 2;
+  const bool stays_dense = !sector.first.covered.empty() && !sector.later.covered.empty() &&
+                           sector.later.get_min_path_count() > dense_satellite_count / 2;
   return stays_dense ? &sector : nullptr;
 }
 
@@ -353,10 +375,12 @@ double TileSurveyor::find_group_derating(TileId tile, const Efficiency& efficien
   });
   double sampled = infinity;
   for (std::size_t index = 0; index < regular_sample_count; ++index) {
-    sampled = std::min(sampled, get_empty_capacity(group.sampled_links.get_list(index), efficiency,
-                                                   Constraint::minimums));
+    sampled = std::min(
+        sampled, get_empty_capacity(
+                     group.sampled_links.get_list(index, window_.get_samples()[index].get_routes()),
+                     efficiency, Constraint::minimums));
   }
-  if (sampled == 0 || group.instants.links.empty()) return default_derating;
+  if (sampled == 0 || group.instants.covered.empty()) return default_derating;
   return std::min(1.0, find_tightest_instant(group.instants, efficiency).first / sampled);
 }
 
@@ -365,9 +389,28 @@ std::size_t TileSurveyor::get_search_work(const TightInstants& instants) const {
 }
 
 PerConstraint<double> find_free_capacities(const Survey& survey) {
-  return {
-      survey.has_minimums ? find_free_capacity(survey, Constraint::minimums) : infinity,
-      survey.account->counts_floors ? find_free_capacity(survey, Constraint::floors) : infinity};
+  return {survey.has_minimums ? find_free_capacity(survey, Constraint::minimums).first : infinity,
+          survey.account->counts_floors ? find_free_capacity(survey, Constraint::floors).first
+                                        : infinity};
+}
+
+Bottleneck find_bottleneck(const Survey& survey) {
+  const TileAccount& account = *survey.account;
+  const Quota& quota = account.get_quota(Constraint::minimums);
+  // The limit that binds has at most this much more room than the tightest.
+  constexpr double tolerance = 1.01;
+  const double excess_load = account.get_required(Constraint::minimums) - quota.limit;
+  const auto [free_capacity, instant] = find_free_capacity(survey, Constraint::minimums);
+  const bool is_alone = instant == nullptr || quota.limit >= account.outlook.surviving_capacity;
+  Bottleneck bottleneck =
+      is_alone ? BeamLedger(Constraint::minimums)
+                     .find_bottleneck(survey.tightest_links, quota.efficiency,
+                                      tolerance * quota.limit + excess_load)
+               : instant->sample->ledgers[to_index(Constraint::minimums)].find_bottleneck(
+                     instant->links, quota.efficiency,
+                     tolerance * std::max(free_capacity, 0.0) + excess_load);
+  bottleneck.epoch = is_alone ? account.outlook.tightest.epoch : instant->sample->epoch;
+  return bottleneck;
 }
 
 std::size_t sum_work(std::span<const Survey> surveys) {

@@ -20,6 +20,7 @@ struct Survey {
   std::vector<Instant> instants;  ///< The regular samples come first.
   /// The least capacities on empty beams at these instants; infinite if none is covered.
   PerConstraint<double> sampled_capacities{};
+  TileLinks tightest_links;                 ///< At `Outlook::tightest`.
   PerConstraint<double> free_capacities{};  ///< In the ledgers, when they were last read.
   /// The tile's further requests for minimums that the caller has.
   std::size_t waiting_count = 0;
@@ -83,6 +84,8 @@ class TileSurveyor {
 
 /// Reads the ledgers.
 PerConstraint<double> find_free_capacities(const Survey& survey);
+/// Returns what keeps the minimums of the surveyed tile from exceeding its limit.
+Bottleneck find_bottleneck(const Survey& survey);
 std::size_t sum_work(std::span<const Survey> surveys);
 
 /// Raises the quotas of the surveyed tile to its demand, whether or not that fits. A verified quota

@@ -39,12 +39,14 @@ Epoch count_separated_epochs(std::span<const SatelliteMotion> motions, const Vec
                             (2 * max_angle_per_interval));
 }
 
-/// Adds the parts of periods in which avoidance can leave the fewest satellites. Returns the number
-/// of frames computed.
+/// Adds the parts of `periods` in which avoidance can leave the fewest satellites. Returns the
+/// number of frames computed. With `counts_paths`, the counts that result are lower bounds.
 std::size_t add_avoidance_periods(const Network& network, const Vec3& centre,
-                                  const SearchLimits& limits, PassSchedule& schedule) {
-  if (schedule.periods.empty()) return 0;
-  const int min_count = schedule.periods.front().satellite_count;
+                                  const SearchLimits& limits, PassSchedule& schedule,
+                                  bool counts_paths) {
+  std::vector<Period>& periods = counts_paths ? schedule.path_periods : schedule.periods;
+  if (periods.empty()) return 0;
+  const int min_count = periods.front().satellite_count;
   const bool avoids_arc = network.gso_avoidance_deg > 0;
   // A tile that at times sees one satellite is unprotected, and has one beam's capacity, anyway.
   if (!avoids_arc && (!network.has_interference() || min_count == 1)) return 0;
@@ -53,7 +55,7 @@ std::size_t add_avoidance_periods(const Network& network, const Vec3& centre,
   std::size_t interval_count = 0;
   bool is_unprotected = false;
   std::vector<Period> added;
-  for (const Period& period : schedule.periods) {
+  for (const Period& period : periods) {
     if (!avoids_arc && period.satellite_count >= min_count + in_line_satellite_count) break;
     if (pair_count > max_searched_pair_count || (is_unprotected && limits.stops_if_unprotected) ||
         (interval_count >= limits.max_interval_count &&
@@ -69,7 +71,9 @@ std::size_t add_avoidance_periods(const Network& network, const Vec3& centre,
       int count = period.satellite_count;
       pair_count += count_pairs(period);
       for (const auto& [satellite, penalty_db] : frames.compute_penalties(centre).entries)
-        count -= penalty_db == avoidance_penalty_db && schedule.passes.is_in_view(satellite, start);
+        count -= penalty_db == avoidance_penalty_db &&
+                 schedule.get_usable_passes().is_in_view(satellite, start);
+      if (counts_paths) count = std::max(count, 1);
       if (count == 0 && !schedule.gap_epoch) schedule.gap_epoch = start;
       is_unprotected |= count < 2;
       if (count > 0 && count < period.satellite_count) added.push_back({start, end, count});
@@ -77,8 +81,8 @@ std::size_t add_avoidance_periods(const Network& network, const Vec3& centre,
     }
   }
   std::ranges::stable_sort(added, {}, &Period::satellite_count);
-  const auto middle = schedule.periods.insert(schedule.periods.end(), added.begin(), added.end());
-  std::ranges::inplace_merge(schedule.periods, middle, {}, &Period::satellite_count);
+  const auto middle = periods.insert(periods.end(), added.begin(), added.end());
+  std::ranges::inplace_merge(periods, middle, {}, &Period::satellite_count);
   return frame_count;
 }
 
@@ -91,25 +95,9 @@ std::span<const Period> skip_periods(std::span<const Period> periods, double epo
   return periods;
 }
 
-}  // namespace
-
-std::size_t TightInstants::get_min_satellite_count() const {
-  std::size_t count = gap_epoch ? 0 : std::numeric_limits<std::size_t>::max();
-  for (const TileLinks instant : links) count = std::min(count, instant.size());
-  return count;
-}
-
-Epoch TightInstants::find_sparsest_epoch() const {
-  if (gap_epoch) return *gap_epoch;
-  return epochs[std::ranges::min_element(links, {}, &std::vector<TileLink>::size) - links.begin()];
-}
-
-TightInstants find_tight_instants(const Network& network, const Vec3& centre, PassSchedule schedule,
-                                  const SearchLimits& limits) {
-  const std::size_t frame_count = add_avoidance_periods(network, centre, limits, schedule);
-  TightInstants instants{.gap_epoch = schedule.gap_epoch, .frame_count = frame_count};
-  const auto periods =
-      skip_periods(schedule.periods, limits.ignored_time_share * schedule.epoch_count);
+/// Appends the instants at both ends of the first `periods`.
+void add_instants(const Network& network, const Vec3& centre, const PassTable& passes,
+                  std::span<const Period> periods, TightInstants& instants) {
   std::size_t pair_count = 0;
   for (const Period& period : periods.first(std::min(periods.size(), max_tight_period_count))) {
     if (pair_count > max_tight_pair_count) break;
@@ -120,14 +108,42 @@ TightInstants find_tight_instants(const Network& network, const Vec3& centre, Pa
     for (const Epoch instant :
          {period.start_epoch + inset_epochs, period.end_epoch - 1 - inset_epochs}) {
       std::vector<TileLink> links;
-      const LocalSky sky(network, instant,
-                         schedule.passes.find_nearby_satellites(instant, instant));
+      const LocalSky sky(network, instant, passes.find_nearby_satellites(instant, instant));
       sky.append_links(centre, sky.compute_penalties(centre), links);
-      if (!links.empty()) {
-        instants.links.push_back(std::move(links));
-        instants.epochs.push_back(instant);
-      }
+      if (!links.empty()) instants.covered.push_back({instant, std::move(links), sky.get_routes()});
     }
+  }
+}
+
+std::size_t count_paths(const TightInstants::Instant& instant) {
+  return instant.get_links().count_paths();
+}
+
+}  // namespace
+
+std::size_t TightInstants::get_min_path_count() const {
+  std::size_t count = gap_epoch ? 0 : std::numeric_limits<std::size_t>::max();
+  for (const Instant& instant : covered) count = std::min(count, count_paths(instant));
+  return count;
+}
+
+Epoch TightInstants::find_sparsest_epoch() const {
+  return gap_epoch ? *gap_epoch : std::ranges::min_element(covered, {}, count_paths)->epoch;
+}
+
+TightInstants find_tight_instants(const Network& network, const Vec3& centre, PassSchedule schedule,
+                                  const SearchLimits& limits) {
+  TightInstants instants;
+  for (const bool counts_paths : {false, true})
+    instants.frame_count += add_avoidance_periods(network, centre, limits, schedule, counts_paths);
+  instants.gap_epoch = schedule.gap_epoch;
+  std::vector<Period> gateway_periods(schedule.gateway_periods.size());
+  std::ranges::transform(schedule.gateway_periods, gateway_periods.begin(),
+                         &std::pair<double, Period>::second);
+  for (const auto* periods : {&schedule.periods, &schedule.path_periods, &gateway_periods}) {
+    add_instants(network, centre, schedule.passes,
+                 skip_periods(*periods, limits.ignored_time_share * schedule.epoch_count),
+                 instants);
   }
   return instants;
 }

@@ -1,4 +1,4 @@
-// The instants at which a tile sees the fewest satellites.
+// The instants at which a tile sees the fewest satellites, or reaches the least through them.
 #pragma once
 
 #include <limits>
@@ -9,15 +9,23 @@
 namespace skylease::forecast {
 
 struct TightInstants {
-  /// Returns the fewest satellites in view at any of the instants, or 0 if there is a gap.
-  std::size_t get_min_satellite_count() const;
+  /// A covered instant.
+  struct Instant {
+    TileLinks get_links() const { return {links, routes}; }
+
+    Epoch epoch = 0;
+    std::vector<TileLink> links;
+    Routes routes;
+  };
+
+  /// Returns the least `TileLinks::count_paths` of the instants, or 0 if there is a gap.
+  std::size_t get_min_path_count() const;
   /// Returns an instant with that count. Requires a gap or an instant.
   Epoch find_sparsest_epoch() const;
 
-  std::optional<Epoch> gap_epoch;            ///< An instant without a satellite in view.
-  std::vector<std::vector<TileLink>> links;  ///< Of covered instants only.
-  std::vector<Epoch> epochs;                 ///< Parallel to `links`.
-  std::size_t frame_count = 0;               ///< Computed in the search for avoided satellites.
+  std::optional<Epoch> gap_epoch;  ///< An instant without a satellite in view.
+  std::vector<Instant> covered;
+  std::size_t frame_count = 0;  ///< Computed in the search for avoided satellites.
 };
 
 struct SearchLimits {

@@ -28,6 +28,7 @@ UnitProfile make_clear_sky_profile(double rate_kbps) {
 }
 
 UnitCosts::UnitCosts(const Tunables& tunables) : fade_margin_db_(tunables.fade_margin_db) {
+  best_effort_table_.backhaul_kbps = tunables.best_effort_floor_kbps;
   for (int index = 0; index < std::ssize(best_effort_table_); ++index) {
     best_effort_table_[index] =
         get_fractional_units(tunables.best_effort_floor_kbps, get_table_snr_db(index));
@@ -44,7 +45,8 @@ UserCost UnitCosts::get_user_cost(const AdmissionLoad& load) {
       clamp_index((max_loss_db - satellite_loss_db) * bins_per_db, max_loss_db * bins_per_db));
   const auto cell_index = static_cast<std::size_t>(clamp_index(
       (load.cell_snr_db - loss_db - lowest_table_snr_db) * bins_per_db, table.size() - 1));
-  return {std::span(table).subspan(offset).first<snr_bin_count>(), table[cell_index]};
+  return {std::span<const double>(table).subspan(offset).first<snr_bin_count>(), table[cell_index],
+          table.backhaul_kbps};
 }
 
 const UnitCosts::Table& UnitCosts::get_min_rate_table(const ServiceTerms& terms) {
@@ -56,8 +58,9 @@ const UnitCosts::Table& UnitCosts::get_min_rate_table(const ServiceTerms& terms)
       std::uint64_t{terms.min_rate_bps} << 1 | std::uint64_t{is_indivisible});
   Table& table = entry->second;
   for (int index = 0; inserted && index < std::ssize(table); ++index) {
-    const std::uint32_t units =
-        get_required_units(terms.min_rate_bps, get_charged_cqi(get_table_snr_db(index)));
+    const Cqi cqi = get_charged_cqi(get_table_snr_db(index));
+    const std::uint32_t units = get_required_units(terms.min_rate_bps, cqi);
+    table.backhaul_kbps = std::max(table.backhaul_kbps, units * (get_unit_rate_bps(cqi) / 1000.0));
     // A user with one link is also charged for the remainder of a beam that is full of such users.
     const std::uint32_t users_per_beam = units_per_beam / units;
     const std::uint32_t charged_units =

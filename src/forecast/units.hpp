@@ -42,7 +42,12 @@ UnitProfile make_clear_sky_profile(double rate_kbps);
 struct UserCost {
   std::span<const double, snr_bin_count> satellite_units;
   double cell_units = 0;
+  double backhaul_kbps = 0;  ///< A minimum's floor carries its rate in whole units.
 };
+
+inline bool has_dedicated_copy(const ServiceTerms& terms) {
+  return terms.min_rate_bps > 0 && terms.protection == Protection::dedicated && terms.max_links > 1;
+}
 
 /// Memoises units by service terms. A user's loss only shifts the window into a table.
 class UnitCosts {
@@ -62,7 +67,10 @@ class UnitCosts {
   static constexpr int lowest_table_snr_db = lowest_bin_snr_db - max_loss_db;
   static constexpr int highest_table_snr_db = get_cqi_threshold_db(max_cqi);
   /// Units by SNR after loss, in steps of one bin.
-  using Table = std::array<double, (highest_table_snr_db - lowest_table_snr_db) * bins_per_db + 1>;
+  struct Table
+      : std::array<double, (highest_table_snr_db - lowest_table_snr_db) * bins_per_db + 1> {
+    double backhaul_kbps = 0;
+  };
 
   static constexpr double get_table_snr_db(int index) {
     return get_bin_snr_db(index) - max_loss_db;

@@ -153,7 +153,7 @@ SnrHistogram ForecastWindow::count_surviving_links(TileId tile, const Vec3& cent
   for (const RegularSample& sample : samples_) {
     links.clear();
     sample.append_links(tile, centre, links);
-    add_surviving_links(links, histogram);
+    add_surviving_links({links, sample.get_routes()}, histogram);
   }
   return histogram;
 }

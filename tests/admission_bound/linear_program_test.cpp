@@ -6,7 +6,7 @@
 #include <set>
 
 #include "bounds/minimum_bound.hpp"
-#include "forecast/capacity_forecast.hpp"
+#include "support/forecast_batches.hpp"
 #include "support/test_network.hpp"
 
 namespace skylease {
@@ -46,19 +46,21 @@ std::vector<TileId> select_tiles(const Overload& overload) {
 /// Sends requests to the tiles for 10 s, and returns the number admitted per tile.
 std::vector<double> admit_users(const Network& network, const std::vector<TileId>& tiles,
                                 const Overload& overload) {
-  CapacityForecast forecast(network, {}, RegionId{});
+  CapacityForecast forecast(network, {}, ForecastHorizon{});
   Random random(1);
   std::vector<double> user_counts(tiles.size());
   for (Epoch epoch = 0; epoch < 100; ++epoch) {
     forecast.advance_epoch(epoch);
-    for (int request = 0; request < 5000; ++request) {
+    std::vector<AdmissionLoad> loads(5000);
+    std::ranges::generate(loads, [&] {
       const std::size_t index =
           overload.is_sequential ? epoch * tiles.size() / 100 : random.draw_index(tiles.size());
-      const AdmissionLoad load{tiles[index], {overload.min_rate_bps}, user_loss_db};
-      if (forecast.evaluate_request(load, epoch).admitted) {
-        forecast.add_load(load);
-        ++user_counts[index];
-      }
+      return AdmissionLoad{tiles[index], {overload.min_rate_bps}, user_loss_db};
+    });
+    const std::vector<AdmissionVerdict> verdicts = decide_requests(forecast, loads, epoch);
+    for (std::size_t index = 0; index < loads.size(); ++index) {
+      user_counts[std::ranges::lower_bound(tiles, loads[index].tile) - tiles.begin()] +=
+          verdicts[index].admitted ? 1 : 0;
     }
   }
   return user_counts;
@@ -84,9 +86,7 @@ TEST_P(AdmissionUnderOverload, SurvivesAnyFailureAndApproachesTheOptimum) {
       GetParam().name, tiles.size(), admitted_count, 100 * admitted_count / same_ratio_bound,
       100 * admitted_count / any_ratio_bound);
   EXPECT_LE(admitted_count, same_ratio_bound);
-  // One of the misses in docs/admission-control.md.
-  const double min_fraction = GetParam().name == "seed_13" ? 0.7 : min_fraction_of_optimum;
-  EXPECT_GE(admitted_count, min_fraction * same_ratio_bound);
+  EXPECT_GE(admitted_count, min_fraction_of_optimum * same_ratio_bound);
 }
 
 INSTANTIATE_TEST_SUITE_P(Areas, AdmissionUnderOverload,

@@ -12,7 +12,9 @@ constexpr WalkerShell single_satellite{.inclination_deg = 0};
 constexpr AdmissionVerdict admitted{true, AdmissionReason::none};
 constexpr AdmissionVerdict unprotected{true, AdmissionReason::unprotected};
 
-constexpr AdmissionVerdict make_refusal(AdmissionReason reason) { return {false, reason}; }
+auto is_refusal(AdmissionReason reason, BottleneckKind kind = BottleneckKind::none) {
+  return testing::FieldsAre(false, reason, testing::Field(&Bottleneck::kind, kind));
+}
 
 AdmissionLoad make_load(const ServiceTerms& terms, const LatLon& position = city) {
   return {.tile = get_tile(to_position(position)), .terms = terms};
@@ -74,20 +76,21 @@ TEST(CapacityForecast, AvoidedSatellitesGiveNoProtection) {
   };
   EXPECT_EQ(evaluate_ring(0, std::nullopt), admitted);
   EXPECT_EQ(evaluate_ring(0, CircularOrbit{1000, 0, 0, 180.1}), unprotected);
-  EXPECT_EQ(evaluate_ring(10, std::nullopt), make_refusal(AdmissionReason::no_coverage));
+  EXPECT_THAT(evaluate_ring(10, std::nullopt), is_refusal(AdmissionReason::no_coverage));
 }
 
 TEST(CapacityForecast, BestEffortYieldsToMinimumsButNotTheReverse) {
   Fixture best_effort_first;
   const int best_effort_count = best_effort_first.admit_until_refused(make_load({}));
-  EXPECT_EQ(best_effort_first.evaluate_request(make_load({})),
-            make_refusal(AdmissionReason::best_effort_floor));
+  EXPECT_THAT(best_effort_first.evaluate_request(make_load({})),
+              is_refusal(AdmissionReason::best_effort_floor));
 
   Fixture minimums_first;
   const AdmissionLoad minimum = make_load({1'000'000});
   EXPECT_NEAR(best_effort_first.admit_until_refused(minimum),
               minimums_first.admit_until_refused(minimum), 1);
-  EXPECT_EQ(minimums_first.evaluate_request(minimum), make_refusal(AdmissionReason::no_capacity));
+  EXPECT_THAT(minimums_first.evaluate_request(minimum),
+              is_refusal(AdmissionReason::no_capacity, BottleneckKind::downlink));
   // Best effort can use the headroom for a failure and for in-line events.
   EXPECT_THAT(
       minimums_first.admit_until_refused(make_load({})),
@@ -277,18 +280,18 @@ TEST(CapacityForecast, UnusedQuotaAdmitsNobodyAfterANeighbourHasFilledItsBeams) 
 
 TEST(CapacityForecast, MinimumMustFitItsLinks) {
   Fixture fixture;
-  EXPECT_EQ(fixture.evaluate_request(make_load({.min_rate_bps = 600'000'000, .max_links = 1})),
-            make_refusal(AdmissionReason::no_capacity));
+  EXPECT_THAT(fixture.evaluate_request(make_load({.min_rate_bps = 600'000'000, .max_links = 1})),
+              is_refusal(AdmissionReason::no_capacity, BottleneckKind::downlink));
   EXPECT_EQ(fixture.evaluate_request(make_load({600'000'000})), admitted);
-  EXPECT_EQ(fixture.evaluate_request(make_load({1'600'000'000})),
-            make_refusal(AdmissionReason::no_capacity));
+  EXPECT_THAT(fixture.evaluate_request(make_load({1'600'000'000})),
+              is_refusal(AdmissionReason::no_capacity, BottleneckKind::downlink));
 }
 
 TEST(CapacityForecast, RefusesOutsideCoverage) {
   Fixture fixture;
   for (const std::uint32_t min_rate_bps : {0, 64'000}) {
-    EXPECT_EQ(fixture.evaluate_request(make_load({min_rate_bps}, {89, 0})),
-              make_refusal(AdmissionReason::no_coverage));
+    EXPECT_THAT(fixture.evaluate_request(make_load({min_rate_bps}, {89, 0})),
+                is_refusal(AdmissionReason::no_coverage));
   }
 }
 
@@ -297,9 +300,9 @@ TEST(CapacityForecast, AdmitsUnprotectedUnderOneSatellite) {
   for (const LatLon& position : {city, LatLon{13.2, 16}}) {
     Fixture fixture({.shell = single_satellite});
     EXPECT_EQ(fixture.evaluate_request(make_load({}, position)), admitted);
-    EXPECT_EQ(fixture.evaluate_request(
-                  make_load({.min_rate_bps = 64'000, .require_protection = true}, position)),
-              make_refusal(AdmissionReason::no_protection));
+    EXPECT_THAT(fixture.evaluate_request(
+                    make_load({.min_rate_bps = 64'000, .require_protection = true}, position)),
+                is_refusal(AdmissionReason::no_protection));
     EXPECT_EQ(fixture.evaluate_request(make_load({1'000'000}, position)), unprotected);
     EXPECT_NEAR(fixture.admit_until_refused(make_load({1'000'000}, position)), 220, 40);
   }
@@ -320,6 +323,8 @@ TEST(CapacityForecast, CellProtectsAndCarriesItsUsers) {
   const Cqi cqi = get_cqi(cell_edge_snr_db - Tunables{}.fade_margin_db);
   EXPECT_EQ(fixture.admit_until_refused(polar),
             static_cast<int>(units_per_beam / get_required_units(1'000'000, cqi)));
+  EXPECT_THAT(fixture.evaluate_request(polar),
+              is_refusal(AdmissionReason::no_capacity, BottleneckKind::cell));
 }
 
 TEST(CapacityForecast, CellsAddToSatelliteCapacity) {

@@ -4,8 +4,8 @@
 #include "forecast/cells.hpp"
 #include "forecast/change_impact.hpp"
 #include "forecast/window.hpp"
+#include "reference_geometry.hpp"
 #include "support/test_network.hpp"
-#include "topology/avoidance.hpp"
 
 namespace skylease {
 namespace {
@@ -20,13 +20,6 @@ using testing::Le;
 constexpr ForecastHorizon unlimited_run{.end = std::chrono::years(6)};
 constexpr LatLon site{0.2, 10};
 constexpr ServiceTerms large_terms{5'000'000};
-/// The Earth turns under its planes, so the equator's coverage changes within hours.
-constexpr WalkerShell polar_shell{.satellite_count = 588,
-                                  .plane_count = 12,
-                                  .phasing = 6,
-                                  .altitude_km = 1200,
-                                  .inclination_deg = 87.9,
-                                  .raan_span_deg = 180};
 
 AdmissionLoad make_load(const ServiceTerms& terms = large_terms, const LatLon& position = site) {
   return {.tile = get_tile(to_position(position)), .terms = terms};
@@ -57,18 +50,6 @@ int compute_capacity(const Network& network, const ForecastHorizon& horizon,
                      const AdmissionLoad& load = make_load()) {
   CapacityForecast forecast(network, {}, RegionId{}, horizon);
   return admit_until_refused(forecast, load);
-}
-
-int count_usable_satellites(const Network& network, const Vec3& point, Epoch epoch) {
-  std::vector<AccessNodeId> satellites;
-  for (std::size_t index = 0; index < network.satellites.size(); ++index) {
-    const AccessNodeId id = network.get_satellite_id(index);
-    if (is_above_mask(*compute_satellite_frame(network, id, get_epoch_start(epoch)), point))
-      satellites.push_back(id);
-  }
-  const Penalties penalties = IntervalFrames(network, epoch, satellites).compute_penalties(point);
-  return static_cast<int>(std::ranges::count_if(
-      satellites, [&](AccessNodeId id) { return !penalties.is_avoided(id); }));
 }
 
 TEST(Horizon, EndsAfterOneDayOrWithTheRunButCoversOneOrbit) {
@@ -126,7 +107,7 @@ TEST(Horizon, ProtectedMinimumIsCoveredTwiceAllDay) {
     if (!day.evaluate_request(load, 0).admitted) continue;
     ++day_count;
     for (Epoch epoch = 0; epoch < get_epoch(24h); epoch += 150) {
-      ASSERT_GE(count_usable_satellites(network, get_tile_centre(load.tile), epoch), 2)
+      ASSERT_GE(list_usable_satellites(network, get_tile_centre(load.tile), epoch).size(), 2U)
           << "lat_deg = " << lat_deg << ", epoch = " << epoch;
     }
   }

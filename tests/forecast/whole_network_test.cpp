@@ -1,10 +1,8 @@
 #include <gmock/gmock.h>
 #include <tbb/global_control.h>
 
-#include <numeric>
-
 #include "core/work.hpp"
-#include "forecast/capacity_forecast.hpp"
+#include "support/forecast_batches.hpp"
 #include "support/test_network.hpp"
 
 namespace skylease {
@@ -12,30 +10,6 @@ namespace {
 
 constexpr LatLon western_town{70, 10};
 constexpr LatLon eastern_town{70, 12};
-
-/// Repeats the undecided loads until each has a verdict.
-std::vector<AdmissionVerdict> decide_requests(CapacityForecast& forecast,
-                                              std::span<const AdmissionLoad> loads) {
-  std::vector<AdmissionVerdict> verdicts(loads.size());
-  std::vector<std::size_t> indexes(loads.size());
-  std::iota(indexes.begin(), indexes.end(), 0);
-  while (!indexes.empty()) {
-    std::vector<AdmissionLoad> batch(indexes.size());
-    std::ranges::transform(indexes, batch.begin(), [&](std::size_t index) { return loads[index]; });
-    std::vector<std::size_t> undecided_indexes;
-    auto index = indexes.begin();
-    for (const std::optional<AdmissionVerdict>& verdict : forecast.admit_requests(batch, 0)) {
-      if (verdict) {
-        verdicts[*index] = *verdict;
-      } else {
-        undecided_indexes.push_back(*index);
-      }
-      ++index;
-    }
-    indexes = std::move(undecided_indexes);
-  }
-  return verdicts;
-}
 
 std::ptrdiff_t count_admitted(std::span<const AdmissionVerdict> verdicts) {
   return std::ranges::count(verdicts, true, &AdmissionVerdict::admitted);

@@ -1,0 +1,41 @@
+#include "forecast/gateway_pool.hpp"
+
+#include <utility>
+
+#include "topology/backhaul.hpp"
+
+namespace skylease::forecast {
+
+bool has_spare_gateway(const Network& network, Epoch epoch) {
+  return !has_backhaul_limits(network) ||
+         std::ranges::count_if(network.gateways, [&](const GatewaySite& gateway) {
+           return gateway.is_in_use(epoch);
+         }) > 1;
+}
+
+void GatewayPool::set_epoch(Epoch epoch) {
+  const std::pair state(epoch, network_.revision);
+  if (std::exchange(state_, state) == state) return;
+  has_spare_gateway_ = forecast::has_spare_gateway(network_, epoch);
+  capacity_kbps_ = has_gateway_limits(network_) ? 0 : unlimited_kbps;
+  double largest_kbps = 0;
+  for (const GatewaySite& gateway : network_.gateways) {
+    if (!gateway.is_in_use(epoch)) continue;
+    capacity_kbps_ += to_limit_kbps(gateway.capacity_bps);
+    largest_kbps = std::max(largest_kbps, to_limit_kbps(gateway.capacity_bps));
+  }
+  surviving_kbps_ = capacity_kbps_ - (has_spare_gateway_ ? largest_kbps : 0);
+}
+
+void GatewayPool::update_user(const ServiceTerms& terms, const UserCost& cost, int sign) {
+  (terms.min_rate_bps > 0 ? minimum_kbps_ : best_effort_kbps_) += sign * cost.backhaul_kbps;
+  if (has_dedicated_copy(terms)) copy_kbps_ += sign * cost.backhaul_kbps;
+}
+
+double GatewayPool::get_excess_share() const {
+  if (minimum_kbps_ <= surviving_kbps_ && minimum_kbps_ + copy_kbps_ <= capacity_kbps_) return 0;
+  return 1 -
+         std::min(surviving_kbps_ / minimum_kbps_, capacity_kbps_ / (minimum_kbps_ + copy_kbps_));
+}
+
+}  // namespace skylease::forecast

@@ -1,0 +1,103 @@
+// A tile's links to satellites at one instant, and the backhaul of those satellites.
+#pragma once
+
+#include <vector>
+
+#include "forecast/units.hpp"
+#include "topology/avoidance.hpp"
+
+namespace skylease::forecast {
+
+/// The two conditions of admission. Each has its own ledger.
+enum class Constraint : std::uint8_t {
+  minimums,  ///< The minimums fit after the loss of any one access node or gateway.
+  floors,    ///< The minimums and the best-effort floors fit, without a failure.
+};
+inline constexpr std::array all_constraints = {Constraint::minimums, Constraint::floors};
+
+template <typename Value>
+using PerConstraint = std::array<Value, all_constraints.size()>;
+
+/// Stands for a limit that a scenario omits. It is finite, so that differences are defined.
+inline constexpr double unlimited_kbps = 1e13;
+
+inline double to_limit_kbps(std::optional<std::uint64_t> limit_bps) {
+  return limit_bps ? *limit_bps / 1000.0 : unlimited_kbps;
+}
+
+/// The backhaul of one satellite in one avoidance interval.
+struct Route {
+  double feeder_kbps = unlimited_kbps;
+  /// Those that a bent pipe sees, ascending. Other satellites have none, and use the `GatewayPool`.
+  std::vector<GatewayId> gateways;
+};
+
+/// Returns true if satellites can differ in their routes.
+bool has_routes(const Network& network);
+/// Returns nothing for a bent pipe that sees no gateway.
+std::optional<Route> find_route(const Network& network, const SatelliteMotion& motion);
+
+struct Routes {
+  /// Returns null for a network without routes.
+  const Routes* get_pointer() const { return by_slot.empty() ? nullptr : this; }
+
+  const Network* network = nullptr;
+  std::vector<Route> by_slot;
+};
+
+/// A tile's link to one satellite.
+struct TileLink {
+  std::uint32_t get_slot() const { return beam_index / beams_per_satellite; }
+
+  /// `slot * beams_per_satellite + beam`. Slots number the satellites that one sample has used.
+  std::uint32_t beam_index : 24 = 0;
+  std::uint32_t snr_bin : 8 = 0;
+};
+
+struct TileLinks : std::span<const TileLink> {
+  TileLinks() = default;
+  TileLinks(std::span<const TileLink> links, const Routes& instant_routes)
+      : span(links), routes(instant_routes.get_pointer()) {}
+
+  /// Requires `routes`, like the next.
+  const Route& get_route(const TileLink& link) const { return routes->by_slot[link.get_slot()]; }
+  double get_gateway_kbps(GatewayId gateway) const {
+    return to_limit_kbps(routes->network->get_gateway(gateway).capacity_bps);
+  }
+  /// Returns the gateway on which `link` depends alone, if there is one.
+  std::optional<GatewayId> find_sole_gateway(const TileLink& link) const;
+  /// Returns one more than the links that remain after the worst failure of a satellite or gateway,
+  /// or 0 without links. Without bent pipes, that is the number of links.
+  std::size_t count_paths() const;
+
+  const Routes* routes = nullptr;
+};
+
+/// Several lists of links in one allocation.
+class LinkLists {
+ public:
+  /// `append_links` appends the links of the new list to its argument.
+  void add_list(const auto& append_links) {
+    append_links(links_);
+    end_offsets_.push_back(links_.size());
+  }
+  void shrink_to_fit() { links_.shrink_to_fit(); }
+  std::size_t get_list_count() const { return end_offsets_.size(); }
+  /// The result is valid until the next call of another method above.
+  TileLinks get_list(std::size_t index, const Routes& routes) const {
+    return {{links_.begin() + (index > 0 ? end_offsets_[index - 1] : 0),
+             links_.begin() + end_offsets_[index]},
+            routes};
+  }
+
+ private:
+  std::vector<TileLink> links_;
+  std::vector<std::uint32_t> end_offsets_;
+};
+
+/// The reference units of a tile's load that one unit of a beam carries, by SNR bin.
+struct Efficiency : std::array<float, snr_bin_count> {
+  float kbps_per_unit = 0;  ///< The backhaul that one reference unit takes.
+};
+
+}  // namespace skylease::forecast

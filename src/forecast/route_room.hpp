@@ -1,0 +1,66 @@
+// What a tile's links carry through feeders and gateways. See journal/forecast-backhaul.md.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "forecast/links.hpp"
+
+namespace skylease::forecast {
+
+/// Returns the distinct gateways of the bent pipes among `links`, ascending. Requires routes.
+boost::container::small_vector<GatewayId, 16> list_gateways(TileLinks links);
+
+/// The room of each beam, feeder and gateway for one tile, in its reference units. The links that
+/// see a gateway have equal parts of its room, so any use of those parts is feasible.
+class RouteRoom {
+ public:
+  /// In reference units.
+  struct Loads {
+    std::vector<float> by_link;
+    boost::container::small_vector<double, 16> by_gateway;  ///< Parallel to `list_gateways`.
+  };
+
+  /// `get_beam_units` and `get_feeder_kbps` take a link, and `get_gateway_kbps` takes a gateway.
+  /// `links` have routes.
+  RouteRoom(TileLinks links, const Efficiency& efficiency, Constraint constraint,
+            const auto& get_beam_units, const auto& get_feeder_kbps, const auto& get_gateway_kbps)
+      : links_(links), constraint_(constraint), gateways_(list_gateways(links)) {
+    const double units_per_kbps = 1 / std::max<double>(efficiency.kbps_per_unit, 1e-3);
+    for (const TileLink& link : links) {
+      capacities_.push_back(std::min<double>(get_beam_units(link) * efficiency[link.snr_bin],
+                                             get_feeder_kbps(link) * units_per_kbps));
+    }
+    for (const GatewayId gateway : gateways_)
+      gateway_parts_.push_back(get_gateway_kbps(gateway) * units_per_kbps);
+    divide_gateways();
+  }
+
+  /// Returns the load that fits under the constraint. The failure of the only satellite or gateway
+  /// does not count.
+  double get_capacity() const;
+  /// Returns what each link and gateway carries of `load` in the failure that is worst for it.
+  /// `load` is positive, and at most `get_capacity()`.
+  Loads divide_load(double load) const;
+
+ private:
+  /// The index of no gateway.
+  static constexpr std::size_t no_failure = std::numeric_limits<std::size_t>::max();
+
+  void divide_gateways();
+  /// Returns the number of gateways whose failure counts: all or none.
+  std::size_t count_gateway_failures() const;
+  /// Calls `visit` with the index of each gateway of a link but `failed_index`.
+  void visit_gateways(std::size_t link_index, std::size_t failed_index, const auto& visit) const;
+  /// Returns the sum of a link's parts of its gateways, without the one at `failed_index`.
+  double sum_gateway_parts(std::size_t link_index, std::size_t failed_index) const;
+  void raise_gateway_loads(std::span<const float> link_loads, std::size_t failed_index,
+                           Loads& loads) const;
+
+  TileLinks links_;
+  Constraint constraint_;
+  boost::container::small_vector<GatewayId, 16> gateways_;
+  boost::container::small_vector<double, 16> gateway_parts_;  ///< For each link that sees it.
+  boost::container::small_vector<double, 32> capacities_;     ///< By link, without a failure.
+};
+
+}  // namespace skylease::forecast
