@@ -6,15 +6,19 @@
  *   customer_hosts: number}} Population
  * @typedef {{scenario: string, version: string, start: string, user_count: number,
  *   access_nodes: string[], gateways: {name: string, zone: string, position: Position}[],
+ *   payloads: {name: string, feeder_bps: ?number, inter_satellite_links: boolean,
+ *   access_nodes: number[]}[],
  *   populations: Population[], regions: {centre: Position, tiles: number[][]}[]}} Network
  * @typedef {{region: number, leader: ?string, term: ?number, user_count: ?number,
  *   has_leader: boolean, has_spare_voter: ?boolean, has_gateway_contact: ?boolean,
  *   replicas: {name: string, site: string, state: string}[]}} RegionStatus
+ * @typedef {{name: string, capacity_bps: number, leased_bps: number, floor_bps: number,
+ *   is_full: boolean}} GatewayLoad
  * @typedef {{time_s: number, admitted_users: number, refused_users: number, min_rate_users: number,
  *   min_rate_users_served: number, gateway_count: number, down_nodes: string[],
  *   serving: boolean, reason: ?string, unknown_users: number, min_rate_users_unknown: number,
- *   has_complete_counts: boolean,
  *   down_hosts: string[], has_registry_leader: ?boolean,
+ *   has_complete_counts: boolean, gateway_loads: GatewayLoad[],
  *   network_version: string, is_partial: boolean, regions: RegionStatus[]}} Status
  * @typedef {{state: string, link_count: number, max_beam_load: number, position: ?Position,
  *   next_position: ?Position}} AccessNode

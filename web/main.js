@@ -78,6 +78,7 @@ class Dashboard {
     const silentHosts = Object.keys(hostErrors).join(", ");
     setText("faults-title", silentHosts ? `Faults, unknown on ${silentHosts}` : "Faults");
     this.map.downNodes = status.down_nodes;
+    this.map.gatewayLoads = status.gateway_loads;
     showSummary(status, this.map.nodes.access_nodes, timeline.seconds);
     showHealth(status, this.map.nodes.access_nodes, faults);
     showRegions(status.regions);

@@ -1,6 +1,7 @@
 import {BaseMap} from "./base_map.js";
 import {COLORS, drawDisc, drawLine, drawText, getLoadColor, resetCanvas} from "./canvas.js";
-import {addTooltip, formatCount, getElement, getTypedElement, removeRolePrefix} from "./dom.js";
+import {addTooltip, formatCount,
+  formatRate, getElement, getTypedElement, removeRolePrefix} from "./dom.js";
 import {Projection, wrapLongitude} from "./projection.js";
 import {getLinkColor} from "./user_panel.js";
 
@@ -43,6 +44,8 @@ export class MapPanel {
     this.nodes = {time_s: 0, next_time_s: 1, access_nodes: []};
     /** @type {string[]} */
     this.downNodes = [];
+    /** @type {import("./api.js").GatewayLoad[]} */
+    this.gatewayLoads = [];
     /** @type {import("./api.js").TileProblem[]} */
     this.worstTiles = [];
     /**
@@ -88,12 +91,30 @@ export class MapPanel {
     const index = findNearestPixel([...gatewayPixels, ...this.nodePixels], x, y);
     if (index < 0) return "";
     const gateway = gateways[index];
-    if (gateway) return `gateway:${gateway.name}\nzone ${gateway.zone}`;
-    const node = this.nodes.access_nodes[index - gateways.length];
+    if (gateway) return `gateway:${gateway.name}\n${this.describeGateway(gateway)}`;
+    const nodeIndex = index - gateways.length;
+    const node = this.nodes.access_nodes[nodeIndex];
     const load = `fullest beam ${Math.round(100 * node.max_beam_load)}%`;
     const details = node.state === "up" ?
       `${formatCount(node.link_count)} links, ${load}` : node.state.replace("_", " ");
-    return `${names[index - gateways.length]}\n${details}`;
+    return `${names[nodeIndex]}\n${details}${this.describePayload(nodeIndex)}`;
+  }
+
+  /** @param {{name: string, zone: string}} gateway */
+  describeGateway({name, zone}) {
+    const load = this.gatewayLoads.find(each => each.name === name);
+    if (!load) return `zone ${zone}`;
+    return `zone ${zone}\n${formatRate(load.leased_bps)} of ${formatRate(load.capacity_bps)} ` +
+      `leased, ${formatRate(load.floor_bps)} for minimums`;
+  }
+
+  /** @param {number} nodeIndex */
+  describePayload(nodeIndex) {
+    const payload = this.network.payloads.find(each => each.access_nodes.includes(nodeIndex));
+    if (!payload) return "";
+    const feeder = payload.feeder_bps ? `, feeder ${formatRate(payload.feeder_bps)}` : "";
+    const kind = payload.inter_satellite_links ? "" : ", bent pipe";
+    return `\npayload ${payload.name}${kind}${feeder}`;
   }
 
   readSize() {
@@ -160,8 +181,9 @@ export class MapPanel {
   drawGateways(context, isZoomed) {
     for (const {name, position} of this.network.gateways) {
       const [x, y] = this.projection.toPixel(position);
+      const isFull = this.gatewayLoads.some(load => load.name === name && load.is_full);
       if (this.downNodes.includes(`gateway:${name}`)) drawCross(context, [x, y]);
-      else drawText(context, "▲", x, y, "center", COLORS.text);
+      else drawText(context, "▲", x, y, "center", isFull ? COLORS.accent : COLORS.text);
       if (isZoomed) drawText(context, name, x - 9, y, "right");
     }
   }

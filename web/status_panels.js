@@ -25,6 +25,13 @@ function createFraction(label, count, total) {
   return createFigure(label, formatCount(count), ` of ${formatCount(total)}`, className);
 }
 
+/** @param {import("./api.js").GatewayLoad[]} loads */
+function createGatewayFigures(loads) {
+  const fullCount = loads.filter(load => load.is_full).length;
+  return loads.length === 0 ? [] :
+    [createFigure("Gateways full", formatCount(fullCount), ` of ${formatCount(loads.length)}`)];
+}
+
 /** @param {?number} count */
 function formatKnownCount(count) {
   return count === null ? "unknown" : formatCount(count);
@@ -104,6 +111,7 @@ export function showSummary(status, nodes, seconds) {
     createFraction("Access nodes up", upCount, upCount + downCount),
     createFraction("Gateways up", status.gateway_count - countDownNodes(status, "gateway"),
       status.gateway_count),
+    ...createGatewayFigures(status.gateway_loads),
     createFraction("Regions with a leader", leaderCount, regions.length));
 }
 

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "access_node/announcer.hpp"
+#include "access_node/backhaul_limit.hpp"
 #include "access_node/claim_service.hpp"
 #include "access_node/grant_horizon.hpp"
 #include "access_node/interruption_monitor.hpp"
@@ -52,7 +53,9 @@ class AccessNode final : public Node, public BeamInspector {
         claims_(self_, options.token_key, shared_.links),
         announcer_(self_, shared_.links.get_placement(),
                    [this](RegionId region) { return sessions_.at(region).get_term(); }),
-        next_epoch_(get_due_epoch()) {}
+        next_epoch_(get_due_epoch()) {
+    if (BackhaulLimit::is_needed(self_)) backhaul_.emplace(self_, tunables_, shared_.links);
+  }
 
   void handle_message(const Envelope& envelope, std::string_view payload) override {
     wire::Message message;
@@ -63,6 +66,7 @@ class AccessNode final : public Node, public BeamInspector {
     } else if (!next_epoch_ && has_work()) {
       next_epoch_ = get_due_epoch() + 1;
     }
+    if (backhaul_ && next_epoch_) backhaul_->request_floors(*next_epoch_ - 1);
   }
 
   void handle_timer() override {
@@ -104,6 +108,7 @@ class AccessNode final : public Node, public BeamInspector {
     shared_.links.add_metrics(metrics);
     claims_.add_metrics(metrics);
     paths_.add_metrics(metrics);
+    if (backhaul_) backhaul_->add_metrics(metrics);
     announcer_.add_metrics(metrics);
     for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
       metrics["occupied_units"] += get_occupied_unit_count(beam);
@@ -142,6 +147,8 @@ class AccessNode final : public Node, public BeamInspector {
   }
   bool is_starting() const { return self_.context.get_time() < get_silence_end(); }
 
+  bool is_cut_off() const { return backhaul_ && backhaul_->is_cut_off(); }
+
   bool has_work() const {
     return mode_ == Announcer::Mode::silent || !shared_.links.is_idle() ||
            self_.context.get_time() < search_expiry_ || !announcer_.is_idle() ||
@@ -163,13 +170,16 @@ class AccessNode final : public Node, public BeamInspector {
   }
 
   void run_epoch(Epoch epoch, Duration lead) {
+    if (backhaul_) backhaul_->begin_epoch(epoch);
     update_mode();
     for (auto& [region, session] : sessions_) session.expire_leases();
     announcer_.visit_silences(std::bind_front(&AccessNode::handle_silence, this));
     // A late timer does not count, so that its jitter changes no grant.
     const Duration earliness = clock_.get_max_lead() + std::max(get_advance(), lead - map_lead_);
     const std::vector<GrantChange> changes =
-        shared_.links.place_epoch(epoch, get_max_renewal_epochs(tunables_, earliness));
+        is_cut_off()
+            ? std::vector<GrantChange>()
+            : shared_.links.place_epoch(epoch, get_max_renewal_epochs(tunables_, earliness));
 
     update_interruptions();
     announcer_.announce_epoch(epoch, lead, mode_, changes);
@@ -188,6 +198,9 @@ class AccessNode final : public Node, public BeamInspector {
       next_beacon_time_ = clock_.to_local_time(
           get_epoch_start(get_epoch(clock_.get_time() + beacon_lead) + 1) - beacon_lead);
     }
+    if (backhaul_)
+      backhaul_->end_epoch(
+          epoch, has_work() && !(shared_.links.is_idle() && mode_ == Announcer::Mode::silent));
     if (has_work()) return;
     next_epoch_.reset();
     interruptions_.set_enabled(false);
@@ -241,7 +254,7 @@ class AccessNode final : public Node, public BeamInspector {
     Announcer::Mode mode =
         paths_.has_missed_probe() || paths_.awaits_first_reply() ? probe_missed : serving;
     if (paths_.is_reply_overdue()) mode = gateway_overdue;
-    if (!paths_.is_connected()) mode = no_gateway;
+    if (!paths_.is_connected() || is_cut_off()) mode = no_gateway;
     if (is_starting() || !clock_.is_confirmed()) mode = silent;
     if (mode != mode_ && mode == silent) {
       spdlog::warn("access node {} announces nothing: its clock error can exceed {} s",
@@ -327,6 +340,10 @@ class AccessNode final : public Node, public BeamInspector {
   }
 
   bool handle_gateway_message(const Envelope& envelope, const wire::Message& message) {
+    if (message.has_capacity_lease()) {
+      return backhaul_ && backhaul_->handle_lease(to_id<GatewayId>(envelope.source.index),
+                                                  message.capacity_lease());
+    }
     if (!message.has_time_response()) return clock_.handle_message(envelope, message);
     if (interruptions_.handle_response(message.time_response())) return true;
     if (const auto round_trip = clock_.get_round_trip(envelope.source, message.time_response())) {
@@ -431,6 +448,7 @@ class AccessNode final : public Node, public BeamInspector {
   GatewayPaths paths_;
   InterruptionMonitor interruptions_;
   SharedState shared_;
+  std::optional<BackhaulLimit> backhaul_;
   ClaimService claims_;
   /// The maps that asked each host for a reply since its last message.
   boost::container::flat_map<TerminalHostId, int> unanswered_map_counts_;

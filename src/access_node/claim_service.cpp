@@ -105,6 +105,8 @@ void ClaimService::send_reply(TerminalHostId host, std::span<const ClaimResult> 
 
   // The rooms go first, so that a terminal's reaction to its result can use them.
   const FloorTable& floors = links_.get_floors();
+  if (floors.get_rates() && beam_mask != 0)
+    *reply.mutable_backhaul_room() = encode_backhaul_room(floors.get_rates()->describe_room());
   const auto beam_count = static_cast<BeamIndex>(self_.network.get_beam_count(self_.id));
   for (BeamIndex beam = 0; beam < beam_count; ++beam) {
     if ((beam_mask >> beam & 1) == 0) continue;
@@ -119,11 +121,13 @@ void ClaimService::send_reply(TerminalHostId host, std::span<const ClaimResult> 
     if (reply.ByteSizeLong() + room.ByteSizeLong() > row_budget_bytes) {
       send_message();
       reply.clear_rooms();
+      reply.clear_backhaul_room();
     }
     *reply.add_rooms() = std::move(room);
   }
   if (reply.rooms_size() > 0) send_message();
   reply.clear_rooms();
+  reply.clear_backhaul_room();
   reply.clear_fenced_regions();
   split_rows(results, *reply.mutable_results(), send_message);
 }

@@ -37,6 +37,8 @@ void FloorTable::count_entry(const Entry& entry, int sign) {
       beam.guaranteed_ranks.erase(entry.rank);
     }
   };
+  if (rates_)
+    rates_->count_floors(entry.rank, entry.held, entry.requested, entry.is_guaranteed, sign);
   count_beam(entry.held.beam);
   if (entry.requested.beam != entry.held.beam) count_beam(entry.requested.beam);
 }
@@ -76,7 +78,8 @@ bool FloorTable::request_floor(const Rank& rank, Floor floor,
                                std::optional<Epoch> preemption_epoch) {
   sent_notices_.erase(rank.user);
   Entry entry = get_entry(rank.user);
-  if (floor.unit_count <= entry.held.get_units_on_beam(floor.beam)) {
+  if (floor.unit_count <= entry.held.get_units_on_beam(floor.beam) &&
+      (!rates_ || get_floor_bps(floor) <= get_floor_bps(entry.held))) {
     write_entry(rank.user, {rank, floor});
     return true;
   }
@@ -92,7 +95,8 @@ bool FloorTable::request_floor(const Rank& rank, Floor floor,
     if (!preemption_epoch || other_rank >= rank || obtainable_units >= missing_units) break;
     obtainable_units += unit_count;
   }
-  if (missing_units > std::max(obtainable_units, 0)) {
+  if (missing_units > std::max(obtainable_units, 0) ||
+      !has_backhaul_for(rank, entry, floor, preemption_epoch.has_value())) {
     if (!entry.requested.is_empty()) write_entry(rank.user, {entry.rank, entry.held});
     return false;
   }
@@ -186,6 +190,12 @@ Epoch FloorTable::find_first_preemption_epoch(BeamIndex beam, Epoch epoch) const
 std::vector<ClaimResult> FloorTable::take_notices(Epoch epoch, const Placement& placement) {
   std::vector<ClaimResult> notices;
   std::map<UserId, ClaimResult> previous_notices = std::exchange(sent_notices_, {});
+  const auto add_notice = [&](const ClaimResult& notice) {
+    if (!sent_notices_.emplace(notice.user, notice).second) return;
+    const auto previous = previous_notices.extract(notice.user);
+    if (!previous || previous.mapped() != notice) notices.push_back(notice);
+  };
+  if (rates_) drop_requests_beyond_backhaul(notices);
   for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
     if (get_free_units(beam) >= 0) continue;
     std::vector<Cut> cuts = list_cuts(beam, true);
@@ -193,14 +203,11 @@ std::vector<ClaimResult> FloorTable::take_notices(Epoch epoch, const Placement& 
     const Epoch delay_epochs = std::max(find_first_preemption_epoch(beam, epoch) - epoch,
                                         placement.get_preemption_delay(beam));
     for (const auto& [user, kept_units] : cuts) {
-      const ClaimResult notice{user, ClaimOutcome::preempted,
-                               static_cast<std::uint16_t>(kept_units),
-                               static_cast<std::uint8_t>(delay_epochs)};
-      sent_notices_[user] = notice;
-      const auto previous = previous_notices.extract(user);
-      if (!previous || previous.mapped() != notice) notices.push_back(notice);
+      add_notice({user, ClaimOutcome::preempted, static_cast<std::uint16_t>(kept_units),
+                  static_cast<std::uint8_t>(delay_epochs)});
     }
   }
+  if (rates_) std::ranges::for_each(list_backhaul_notices(epoch, placement), add_notice);
   for (const auto& [user, notice] : previous_notices) {
     if (get_entry(user).held.unit_count > notice.kept_units)
       notices.push_back({user, ClaimOutcome::preempted, units_per_beam});
@@ -208,7 +215,8 @@ std::vector<ClaimResult> FloorTable::take_notices(Epoch epoch, const Placement& 
   return notices;
 }
 
-std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& placement) {
+std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& placement,
+                                               const RateLimiter* limiter) {
   shrink_if_sparse(entries_);
   std::vector<Entry> requests;
   requests.reserve(requesting_users_.size());
@@ -221,6 +229,7 @@ std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& pla
   });
 
   std::array<std::optional<FloorRoom>, beams_per_satellite> rooms;
+  std::int64_t available_bps = limiter && !requests.empty() ? limiter->compute_available_bps() : 0;
   for (const Entry& entry : requests) {
     const BeamIndex beam = entry.requested.beam;
     std::optional<FloorRoom>& room = rooms[beam];
@@ -228,6 +237,10 @@ std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& pla
     const int added_units = placement.count_added_units(entry.rank.user, entry.requested);
     const bool may_preempt = room->is_reassignable && epoch >= entry.preemption_epoch;
     if (added_units > std::max(room->available_units, 0) && !may_preempt) continue;
+    if (rates_ && !rates_->can_keep(entry.held, entry.requested)) continue;
+    if (limiter &&
+        !limiter->take_rate(entry.rank.user, get_floor_bps(entry.requested), available_bps))
+      continue;
     room->available_units -= added_units;
     grant_request(entry.rank.user);
   }

@@ -8,7 +8,9 @@
 #include <set>
 #include <vector>
 
+#include "access_node/floor_rates.hpp"
 #include "access_node/placement.hpp"
+#include "access_node/rate_limiter.hpp"
 #include "core/floor.hpp"
 #include "core/time.hpp"
 #include "protocol/claim_rows.hpp"
@@ -58,7 +60,17 @@ class FloorTable {
 
   /// Makes the requests held whose units are available in the map of `epoch`, and returns the users
   /// that this preempts. It follows `take_notices`, and `placement` has all held floors.
-  std::vector<UserId> grant_requests(Epoch epoch, const Placement& placement);
+  std::vector<UserId> grant_requests(Epoch epoch, const Placement& placement,
+                                     const RateLimiter* limiter = nullptr);
+
+  /// Limits the sum of the rates of all floors. The first call precedes all floors.
+  void set_backhaul(std::int64_t capacity_bps, std::int64_t expected_bps);
+  /// Ends the floors whose rates requests may take in the map of `epoch`, and returns their users.
+  std::vector<UserId> preempt_for_backhaul(Epoch epoch, const Placement& placement);
+  /// Ends the lowest held floors until the others fit `rate_bps`, and returns their users.
+  std::vector<UserId> cut_floors_to_rate(std::int64_t rate_bps);
+  /// Absent before `set_backhaul`.
+  const std::optional<FloorRates>& get_rates() const { return rates_; }
 
   /// Returns an empty entry for a link without floors.
   Entry get_entry(UserId user) const;
@@ -109,8 +121,17 @@ class FloorTable {
   Epoch find_first_preemption_epoch(BeamIndex beam, Epoch epoch) const;
   std::vector<UserId> cut_held_floors();
 
+  bool has_backhaul_for(const Rank& rank, const Entry& entry, Floor floor, bool may_preempt) const;
+  std::optional<Epoch> find_backhaul_preemption_epoch() const;
+  void drop_requests_beyond_backhaul(std::vector<ClaimResult>& notices);
+  std::vector<ClaimResult> list_backhaul_preemptions(Epoch epoch, const Placement& placement) const;
+  /// Also lists the floors that a falling budget is about to end.
+  std::vector<ClaimResult> list_backhaul_notices(Epoch epoch, const Placement& placement) const;
+  void end_held_floor(UserId user);
+
   boost::unordered_flat_map<UserId, Entry> entries_;
   std::array<Beam, beams_per_satellite> beams_;
+  std::optional<FloorRates> rates_;
   std::set<UserId> requesting_users_;
   std::map<UserId, ClaimResult> sent_notices_;
   std::vector<UserId> updated_users_;

@@ -4,6 +4,8 @@
 #include <boost/container/flat_set.hpp>
 
 #include "core/timing.hpp"
+#include "topology/avoidance.hpp"
+#include "topology/backhaul.hpp"
 #include "topology/relay_paths.hpp"
 
 namespace skylease::access_node {
@@ -38,6 +40,7 @@ void GatewayPaths::send_probes(bool samples_clock) {
   if (unanswered_rounds_.size() < max_tracked_round_count)
     unanswered_rounds_.push_back(self_.context.get_time());
   if (is_reply_overdue()) unanswered_rounds_.clear();
+  if (is_bent_pipe(self_.network, self_.id)) follow_visibility();
   fail_over_if_due();
   const bool reviews = self_.context.get_time() >= next_review_time_ && clock_.is_synchronized();
   if (reviews) {
@@ -46,7 +49,9 @@ void GatewayPaths::send_probes(bool samples_clock) {
   }
 
   boost::container::flat_set<GatewayId> gateways{active_};
-  if (reviews) gateways.insert(draining_gateways_.begin(), draining_gateways_.end());
+  for (const GatewayId gateway : draining_gateways_) {
+    if (reviews && is_visible(gateway)) gateways.insert(gateway);
+  }
   const bool suspects_active =
       active_silence_.get_count() >= backup_probe_epochs || self_.context.get_time() < loss_expiry_;
   if (suspects_active) gateways.insert(find_backup_gateway());
@@ -88,9 +93,26 @@ void GatewayPaths::set_draining(GatewayId gateway, bool is_draining) {
 
 void GatewayPaths::update_ranking() {
   ranking_ = rank_gateways(self_.network, self_.id, clock_.get_time());
+  if (!visible_gateways_.empty())
+    std::erase_if(ranking_, [this](GatewayId gateway) { return !is_visible(gateway); });
+  if (ranking_.empty()) ranking_ = visible_gateways_;  // They are about to be in use.
   std::stable_partition(ranking_.begin(), ranking_.end(), [this](GatewayId gateway) {
     return std::ranges::count(draining_gateways_, gateway) == 0;
   });
+}
+
+bool GatewayPaths::is_visible(GatewayId gateway) const {
+  return visible_gateways_.empty() || std::ranges::binary_search(visible_gateways_, gateway);
+}
+
+// The replies to these probes decide the map after the next.
+void GatewayPaths::follow_visibility() {
+  const Epoch interval_start = get_interval_start(get_epoch(clock_.get_time()) + 2);
+  if (std::exchange(visibility_epoch_, interval_start) == interval_start) return;
+  visible_gateways_ = list_reachable_gateways(self_.network, self_.id, interval_start);
+  update_ranking();
+  if (candidate_ && !is_visible(*candidate_)) candidate_.reset();
+  if (!is_visible(active_)) activate_gateway(ranking_.front());
 }
 
 // Delayed replies that arrive during a cut shorten the silence, and a high mean round trip extends
@@ -145,6 +167,7 @@ void GatewayPaths::handle_reply(GatewayId gateway, Duration round_trip, Time gat
     liveness_time_ = self_.context.get_time();
   }
   newest_answered_probe_ = std::max(newest_answered_probe_, sent);
+  if (!is_visible(gateway)) return;
   if (get_rank(gateway) <= get_rank(active_)) {
     activate_gateway(gateway);
   } else if (!candidate_ || get_rank(gateway) < get_rank(*candidate_)) {

@@ -65,6 +65,8 @@ class GatewayPaths {
   bool is_late(Duration round_trip) const;
   void detect_overload(Duration round_trip);
   void update_ranking();
+  bool is_visible(GatewayId gateway) const;
+  void follow_visibility();
   std::size_t get_rank(GatewayId gateway) const;
   GatewayId find_backup_gateway() const;
   void activate_gateway(GatewayId gateway);
@@ -74,6 +76,10 @@ class GatewayPaths {
   EpochClock& clock_;
   std::vector<GatewayId> ranking_;
   std::vector<GatewayId> draining_gateways_;
+  /// Those that a bent pipe sees, ascending. While it sees none it covers no user, and its control
+  /// traffic can use any gateway.
+  std::vector<GatewayId> visible_gateways_;
+  std::optional<Epoch> visibility_epoch_;
   GatewayId active_;
   /// The best gateway that has replied since the active one last did.
   std::optional<GatewayId> candidate_;

@@ -136,7 +136,8 @@ ClaimOutcome LinkTable::apply_claim(const Claim& claim, const Rank& rank, Epoch 
   }
   if (is_revoked(user, claim.floor)) revoked_modulations_.erase(user);
   const bool has_units =
-      placement_.get_unit_count(user, claim.floor.beam) >= claim.floor.unit_count;
+      placement_.get_unit_count(user, claim.floor.beam) >= claim.floor.unit_count &&
+      has_rate_for_floor(user, claim.floor);
   if (claim.floor.is_empty()) {
     floors_.release_floor(user);
   } else if (has_units) {
@@ -171,7 +172,7 @@ ClaimOutcome LinkTable::apply_claim(const Claim& claim, const Rank& rank, Epoch 
   if (state.is_recovery) mismatch_epochs_[user] = 0;
   if (claim.is_minimum() && has_units) return ClaimOutcome::guaranteed;
   if (claim.kind != ClaimKind::replacement || claim.preemption_delay_epochs > 1 ||
-      !has_units_for_requests(claim.floor.beam)) {
+      !has_units_for_requests(claim.floor.beam) || !has_rate_for_requests()) {
     return ClaimOutcome::granted;
   }
   if (!floors_.get_entry(user).requested.is_empty()) floors_.guarantee_request(user);
@@ -256,23 +257,34 @@ void LinkTable::update_links() {
   std::ranges::copy(floors_.take_updated_users(), std::back_inserter(users));
   std::ranges::sort(users);
   users.erase(std::unique(users.begin(), users.end()), users.end());
-  for (const UserId user : users) placement_.set_link(user, resolve_link(user));
+  for (const UserId user : users) {
+    const std::optional<LinkShare> share = resolve_link(user);
+    placement_.set_link(user, limiter_ ? limiter_->set_link(user, share) : share);
+  }
+}
+
+void LinkTable::mark_preempted(std::span<const UserId> users) {
+  for (const UserId user : users) states_.at(user).is_preempted = true;
+  preemption_count_ += users.size();
 }
 
 std::vector<GrantChange> LinkTable::place_epoch(Epoch epoch, std::uint8_t max_renewal_epochs) {
+  if (limiter_) {
+    limiter_->begin_epoch(epoch, budget_);
+    mark_preempted(floors_.preempt_for_backhaul(epoch, placement_));
+  }
   placement_.begin_epoch(max_renewal_epochs);
   expire_revoked_modulations();
   update_links();
-  for (const UserId user : floors_.grant_requests(epoch, placement_)) {
-    states_.at(user).is_preempted = true;
-    ++preemption_count_;
-  }
+  mark_preempted(floors_.grant_requests(epoch, placement_, limiter_ ? &*limiter_ : nullptr));
+  if (limiter_) mark_preempted(floors_.cut_floors_to_rate(budget_.get_min_bps()));
   update_links();
   for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
     placement_.set_awaited_units(beam, floors_.get_awaited_units(beam));
     if (floors_.get_free_units(beam) < contention_threshold_units || placement_.has_waiters(beam))
       placement_.note_contention(beam);
   }
+  if (limiter_) limit_rates();
 
   claimed_regions_.clear();
   for (auto& [user, epoch_count] : mismatch_epochs_) {
@@ -299,7 +311,10 @@ std::vector<GrantChange> LinkTable::place_epoch(Epoch epoch, std::uint8_t max_re
   }
   shrink_if_sparse(states_);
   shrink_if_sparse(mismatch_epochs_);
-  return placement_.place_links(std::bind_front(&LeaseTable::get_level, &leases_));
+  std::vector<GrantChange> changes =
+      placement_.place_links(std::bind_front(&LeaseTable::get_level, &leases_));
+  if (limiter_) limiter_->end_epoch(placement_);
+  return changes;
 }
 
 std::vector<UserLease> LinkTable::list_due_reports(RegionId region, int interval_epochs) const {

@@ -40,6 +40,14 @@ class LinkTable {
     return floors_.take_notices(epoch, placement_);
   }
 
+  /// Makes all later grants fit the last `set_budget`. It precedes all plans and claims.
+  void enable_rate_limit(const Tunables& tunables) { limiter_.emplace(tunables); }
+  void set_budget(const RateBudget& budget, std::int64_t floor_capacity_bps) {
+    budget_ = budget;
+    floors_.set_backhaul(floor_capacity_bps, budget.expected_bps);
+  }
+  const std::optional<RateLimiter>& get_limiter() const { return limiter_; }
+
   /// Computes the grants of the map of `epoch`, and returns their changes.
   std::vector<GrantChange> place_epoch(Epoch epoch, std::uint8_t max_renewal_epochs);
   /// Returns the terms in force of the links that are due for a report to the leader of `region`.
@@ -56,6 +64,9 @@ class LinkTable {
   std::vector<ForeignLoad> get_foreign_loads(RegionId region) {
     return placement_.get_foreign_loads(region);
   }
+  /// Adds to `loads` the units that a full backhaul withholds from each beam. A planner then sees
+  /// its price as that of full beams.
+  void add_backhaul_loads(int beam_count, std::vector<ForeignLoad>& loads) const;
   bool is_idle() const { return updated_users_.empty() && placement_.is_idle(); }
   void add_metrics(Metrics& metrics) const;
 
@@ -90,12 +101,22 @@ class LinkTable {
   void follow_plan(UserId user);
   void offer_planned_floor(UserId user, LinkState& state);
   void update_links();
+  void mark_preempted(std::span<const UserId> users);
+  /// Follows the changes of floors in an epoch.
+  void limit_rates();
+  /// True if the link of `user` has the rate of `floor`, and can keep it.
+  bool has_rate_for_floor(UserId user, Floor floor) const;
+  /// True if the next map can carry all requested floors.
+  bool has_rate_for_requests() const;
   /// Returns nothing if the link has ended. Also updates `states_` and `mismatch_epochs_`.
   std::optional<LinkShare> resolve_link(UserId user);
 
   LeaseTable leases_;
   FloorTable floors_;
   Placement placement_;
+  std::optional<RateLimiter> limiter_;
+  RateBudget budget_;
+  std::int64_t mapped_floor_bps_ = 0;  ///< Of the held floors in the last map.
   boost::unordered_flat_map<UserId, LinkState> states_;
   /// For each link that differs from its lease, the number of maps in which it has.
   boost::unordered_flat_map<UserId, int> mismatch_epochs_;

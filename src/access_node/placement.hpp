@@ -61,6 +61,7 @@ class Placement {
 
   /// `user` has a link.
   Grant get_grant(UserId user) const;
+  std::uint8_t get_renewal_epochs(UserId user) const { return links_.at(user).renewal_epochs; }
   /// Returns every link as an addition, in ascending order of users.
   std::vector<GrantChange> list_links() const;
   /// Returns the grants that have units on `beam`.

@@ -286,7 +286,9 @@ void RegionSession::send_segment(wire::StreamSegment segment) {
   body.set_incarnation(self_.incarnation);
   body.set_draining(shared_.draining);
   *body.mutable_segment() = std::move(segment);
-  for (const ForeignLoad& load : shared_.links.get_foreign_loads(region_)) {
+  std::vector<ForeignLoad> loads = shared_.links.get_foreign_loads(region_);
+  shared_.links.add_backhaul_loads(self_.network.get_beam_count(self_.id), loads);
+  for (const ForeignLoad& load : loads) {
     append_row(*body.mutable_foreign_loads(), load);
   }
   route_.send_message(message.SerializeAsString());

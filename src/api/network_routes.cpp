@@ -7,14 +7,34 @@
 namespace skylease::api {
 namespace {
 
+Json encode_limit(std::optional<std::uint64_t> limit_bps) {
+  return limit_bps ? Json(*limit_bps) : Json();
+}
+
 Json describe_gateways(const Network& network, Time now) {
   Json gateways = Json::array();
   for (const GatewaySite& gateway : network.gateways) {
     gateways.push_back({{"name", gateway.name},
                         {"zone", network.zones[to_index(gateway.zone)].name},
-                        {"position", encode_position(gateway.get_position(now))}});
+                        {"position", encode_position(gateway.get_position(now))},
+                        {"capacity_bps", encode_limit(gateway.capacity_bps)}});
   }
   return gateways;
+}
+
+Json describe_payloads(const Network& network) {
+  Json payloads = Json::array();
+  for (const Payload& payload : network.payloads) {
+    payloads.push_back({{"name", payload.name},
+                        {"feeder_bps", encode_limit(payload.feeder_bps)},
+                        {"inter_satellite_links", payload.has_inter_satellite_links},
+                        {"access_nodes", Json::array()}});
+  }
+  for (std::size_t index = 0; index < network.satellites.size(); ++index) {
+    if (const std::size_t number = network.satellites[index].payload_number)
+      payloads[number - 1]["access_nodes"].push_back(network.get_satellite_id(index));
+  }
+  return payloads;
 }
 
 Json describe_regions(const Network& network) {
@@ -64,6 +84,7 @@ Json describe_network(const Deployment& deployment, Time now) {
           {"satellite_count", network.satellites.size()},
           {"access_nodes", std::move(access_nodes)},
           {"gateways", describe_gateways(network, now)},
+          {"payloads", describe_payloads(network)},
           {"populations", describe_populations(deployment.world)},
           {"regions", describe_regions(network)}};
 }

@@ -677,7 +677,7 @@ components:
     Status:
       type: object
       required: [time_s, admitted_users, refused_users, min_rate_users, min_rate_users_served,
-                 gateway_count, down_nodes, down_hosts, has_registry_leader,
+                 gateway_count, gateway_loads, down_nodes, down_hosts, has_registry_leader,
                  regions, network_version, is_partial, serving, reason,
                  unknown_users, min_rate_users_unknown, has_complete_counts]
       properties:
@@ -696,6 +696,18 @@ components:
         gateway_count: {type: integer}
         down_hosts: {type: array, items: {type: string}, description: The machines on which no node answers}
         has_registry_leader: {type: boolean, nullable: true, description: Null without a registry}
+        gateway_loads:
+          description: The gateways that have a capacity. One that is down has leased nothing
+          type: array
+          items:
+            type: object
+            required: [name, capacity_bps, leased_bps, floor_bps, is_full]
+            properties:
+              name: {type: string}
+              capacity_bps: {type: integer, format: int64}
+              leased_bps: {type: integer, format: int64}
+              floor_bps: {type: integer, format: int64, description: The part for minimums and first units}
+              is_full: {type: boolean, description: Access nodes ask for more than it has}
         down_nodes:
           description: The controllers, gateways and terminal hosts that did not answer
           type: array
@@ -753,7 +765,7 @@ components:
     Network:
       type: object
       required: [scenario, version, start, duration_s, user_count, satellite_count, access_nodes,
-                 gateways, populations, regions]
+                 gateways, payloads, populations, regions]
       properties:
         scenario: {type: string}
         version: {type: string, description: "Changes with the rest of this description, while the cluster runs"}
@@ -769,11 +781,22 @@ components:
           type: array
           items:
             type: object
-            required: [name, zone, position]
+            required: [name, zone, position, capacity_bps]
             properties:
               name: {type: string}
               zone: {type: string}
               position: {$ref: "#/components/schemas/Position"}
+              capacity_bps: {type: integer, format: int64, nullable: true, description: Null if unlimited}
+        payloads:
+          type: array
+          items:
+            type: object
+            required: [name, feeder_bps, inter_satellite_links, access_nodes]
+            properties:
+              name: {type: string}
+              feeder_bps: {type: integer, format: int64, nullable: true, description: Null if unlimited}
+              inter_satellite_links: {type: boolean}
+              access_nodes: {$ref: "#/components/schemas/Integers"}
         populations: {type: array, items: {$ref: "#/components/schemas/Population"}}
         regions:
           type: array

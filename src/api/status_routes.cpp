@@ -61,6 +61,20 @@ Json describe_regions(const Network& network, const std::vector<NodeSample>& sam
   return regions;
 }
 
+Json describe_gateway_loads(const Network& network, const std::vector<NodeSample>& samples) {
+  Json loads = Json::array();
+  for (const NodeSample& sample : samples) {
+    const GatewaySite& site = network.gateways[sample.node.index];
+    if (!site.capacity_bps) continue;
+    loads.push_back({{"name", site.name},
+                     {"capacity_bps", *site.capacity_bps},
+                     {"leased_bps", std::llround(sample.get_metric("leased_bps"))},
+                     {"floor_bps", std::llround(sample.get_metric("leased_floor_bps"))},
+                     {"is_full", sample.get_metric("full") > 0}});
+  }
+  return loads;
+}
+
 Json describe_status(ClusterView& view) {
   const auto samples = view.get_status_samples();
   operations::ClusterState cluster = make_cluster_state(view.get_network(), *samples);
@@ -86,6 +100,7 @@ Json describe_status(ClusterView& view) {
       {"has_complete_counts", users.are_complete}};
   Json down_nodes = Json::array();
   status["gateway_count"] = samples->at(Role::gateway).size();
+  status["gateway_loads"] = describe_gateway_loads(view.get_network(), samples->at(Role::gateway));
   for (const auto& [role, role_samples] : *samples) {
     for (const NodeSample& sample : role_samples) {
       if (!sample.is_up() && !view.get_deployment().is_optional(sample.node))

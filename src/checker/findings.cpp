@@ -6,6 +6,7 @@
 
 #include "checker/parallel.hpp"
 #include "checker/promises/admitted_loads.hpp"
+#include "checker/promises/backhaul_checks.hpp"
 #include "checker/promises/deadline_checks.hpp"
 #include "checker/promises/displacement_checks.hpp"
 #include "checker/promises/double_grants.hpp"
@@ -58,9 +59,11 @@ class RunAnalysis {
     analyze_hosts();
     std::exchange(admitted_loads_, {}).check_capacity(findings_.violations);
     compare_holdings();
+    check_backhaul(context_, findings_.violations);
     granted_terms_.check_terms(control_plane_.terms, findings_.violations);
-    findings_.service.unserved_users_at_end += check_shortfalls(
-        context_, needed_units_, std::move(shortfalls_), threading_, findings_.violations);
+    findings_.service.unserved_users_at_end +=
+        check_shortfalls(context_, needed_units_, held_units_, std::move(shortfalls_), threading_,
+                         findings_.violations);
     check_displacements(context_, needed_units_, held_units_, observation_gaps_,
                         std::move(displacements_), threading_, findings_.violations);
     findings_.unrecorded_access_nodes = find_unrecorded_access_nodes();

@@ -22,6 +22,8 @@ RunContext::RunContext(const Scenario& scenario, const Network& network, const W
       final_epochs{epochs.end - epochs_per_second, epochs.end},
       host_files(find_host_files(history, network)),
       connectivity(network, history.summary),
+      gateway_reach(network, connectivity, epochs),
+      backhaul(network, history, host_files, connectivity, gateway_reach, epochs),
       ephemeris(network, epochs),
       transmissions(host_files, epochs),
       node_lags(history),
@@ -32,7 +34,7 @@ RunContext::RunContext(const Scenario& scenario, const Network& network, const W
     active_fades[epoch] = world.get_active_fades(epoch);
   }
   for (std::uint32_t index = 0; index < network.get_access_node_count(); ++index) {
-    operating_times.push_back(connectivity.get_gateway_reach_times({Role::access_node, index}));
+    operating_times.push_back(gateway_reach.get_operating_times(to_id<AccessNodeId>(index)));
     operating_epochs.push_back(get_contained_epochs(operating_times.back()));
   }
   for (const Region& region : network.regions) {

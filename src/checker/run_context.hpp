@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "checker/containers/interval_set.hpp"
+#include "checker/ground_truth/backhaul_traffic.hpp"
 #include "checker/ground_truth/connectivity.hpp"
 #include "checker/ground_truth/controller_paths.hpp"
 #include "checker/ground_truth/ephemeris.hpp"
@@ -46,6 +47,8 @@ struct RunContext {
   EpochSet unobserved_epochs;  ///< When terminals without history can have held any unit.
   std::vector<const RecordFile*> host_files;
   Connectivity connectivity;
+  GatewayReach gateway_reach;
+  BackhaulTraffic backhaul;
   Ephemeris ephemeris;
   Transmissions transmissions;
   NodeLags node_lags;

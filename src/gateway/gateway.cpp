@@ -5,6 +5,7 @@
 
 #include "core/random.hpp"
 #include "core/timing.hpp"
+#include "gateway/capacity_pool.hpp"
 #include "protocol/epoch_clock.hpp"
 #include "topology/network.hpp"
 
@@ -41,7 +42,10 @@ class Gateway final : public Node {
         clock_(context, self_, options.first_start),
         time_peers_(list_time_peers(network, self_, context.draw_random())),
         start_time_(context.get_time()),
-        next_request_time_(time_peers_.empty() ? infinite_time : start_time_) {}
+        next_request_time_(time_peers_.empty() ? infinite_time : start_time_),
+        pool_(network.gateways[self_.index].capacity_bps),
+        pool_step_count_(options.first_start ? std::optional(clock_.get_step_count())
+                                             : std::nullopt) {}
 
   void handle_message(const Envelope& envelope, std::string_view payload) override {
     if (context_.get_input_delay() > max_gateway_input_delay) {
@@ -57,7 +61,9 @@ class Gateway final : public Node {
     wire::Message message;
     if (envelope.destination != self_ || envelope.gateway ||
         !message.ParseFromArray(payload.data(), static_cast<int>(payload.size())) ||
-        !clock_.handle_message(envelope, message)) {
+        !(message.has_capacity_request()
+              ? handle_capacity_request(envelope.source, message.capacity_request())
+              : clock_.handle_message(envelope, message))) {
       ++malformed_count_;
     } else if (envelope.source.role == Role::access_node && message.has_time_request()) {
       sample_access_node(envelope.source);
@@ -83,7 +89,10 @@ class Gateway final : public Node {
 
   Time get_next_timer() const override { return next_request_time_; }
 
-  void set_draining(bool is_draining) override { clock_.set_draining(is_draining); }
+  void set_draining(bool is_draining) override {
+    is_draining_ = is_draining;
+    clock_.set_draining(is_draining);
+  }
 
   Metrics get_metrics() const override {
     Metrics metrics = clock_.get_metrics();
@@ -91,10 +100,43 @@ class Gateway final : public Node {
                     {"forwarded_bytes_total", forwarded_byte_count_},
                     {"expired_messages_total", expired_count_},
                     {"malformed_messages_total", malformed_count_}});
+    pool_.add_metrics(get_epoch(clock_.get_time()), metrics);
     return metrics;
   }
 
  private:
+  /// Returns false if `request` is malformed.
+  bool handle_capacity_request(NodeAddress source, const wire::CapacityRequest& request) {
+    if (source.role != Role::access_node || source.index >= network_.get_access_node_count() ||
+        !gateway::is_valid_request(request)) {
+      return false;
+    }
+    if (!clock_.is_confirmed()) return true;
+    if (pool_step_count_ != clock_.get_step_count()) await_earlier_leases();
+    std::optional<wire::CapacityLease> lease = pool_.handle_request(
+        to_id<AccessNodeId>(source.index), request, get_epoch(clock_.get_time()));
+    if (!lease) return true;
+    last_lease_time_ = context_.get_time();
+    wire::Message message;
+    *message.mutable_capacity_lease() = std::move(*lease);
+    message.mutable_capacity_lease()->set_draining(is_draining_);
+    context_.send_message({self_, source}, message.SerializeAsString());
+    return true;
+  }
+
+  /// Leases no epoch that an earlier incarnation, or this one before a step of its clock, can have
+  /// leased. That clock can have been ahead of cluster time, and this one can be behind.
+  void await_earlier_leases() {
+    pool_step_count_ = clock_.get_step_count();
+    const Time last_time = clock_.get_time() - (context_.get_time() - last_lease_time_);
+    const Epoch first_epoch =
+        get_epoch(last_time + max_clock_error + clock_.get_max_lag()) + gateway_lease_epochs;
+    if (network_.gateways[self_.index].capacity_bps)
+      pool_.restart_leases(first_epoch);
+    else
+      pool_.restart_leases(get_epoch(clock_.get_time()));
+  }
+
   /// If all gateways and controllers restart together, only access nodes still have cluster time.
   void sample_access_node(NodeAddress node) {
     const Time now = context_.get_time();
@@ -119,6 +161,11 @@ class Gateway final : public Node {
   std::vector<NodeAddress> time_peers_;
   Time start_time_;
   Time next_request_time_;
+  gateway::CapacityPool pool_;
+  /// The steps of the clock that the leases of `pool_` follow. Absent after a restart.
+  std::optional<std::uint64_t> pool_step_count_;
+  Time last_lease_time_ = start_time_;  ///< No incarnation has sent a lease since.
+  bool is_draining_ = false;
   Time next_node_request_time_ = Time::min();
   std::uint64_t request_count_ = 0;
   std::uint64_t forwarded_count_ = 0;

@@ -84,12 +84,16 @@ std::vector<BeamOption>& BeamSurvey::list_options(const Terminal& terminal, Epoc
       option.lowest_ranks = room->lowest_ranks;
       option.is_draining = room->is_draining;
       option.is_reassignable = room->is_reassignable;
+      option.backhaul = rooms_.find_backhaul_room(option.node);
+      const Floor held = option.has_link ? link->grant.get_floor() : Floor{};
+      option.held_bps = std::int64_t{held.unit_count} * get_unit_rate_bps(held.cqi);
     } else if (!option.has_link || !node.is_healthy()) {
       continue;
     } else if (!is_linked_beam || !link->grant.floor.contended) {
       option.free_units = units_per_beam;
     }
-    option.free_units -= rooms_.get_claimed_units(option.node, option.beam);
+    option.claimed_units = rooms_.get_claimed_units(option.node, option.beam);
+    option.free_units -= option.claimed_units;
     const Epoch epoch = get_last_mapped_epoch(clock_.get_time());
     option.cqi = radio_.get_lowest_cqi(terminal.user, option.node, option.beam, epoch + 1,
                                        epoch + epoch_count);

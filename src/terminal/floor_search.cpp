@@ -10,8 +10,21 @@ namespace {
 
 int get_own_units(const BeamOption& option) { return option.own_units; }
 
+/// Lowers `unit_count` to what the terminal's floor and a further `rate_bps` of the backhaul carry.
+int limit_to_backhaul(const BeamOption& option, int unit_count, std::int64_t rate_bps) {
+  const std::int64_t unit_rate_bps = get_unit_rate_bps(option.cqi);
+  const std::int64_t own_bps =
+      option.held_bps > 0 ? option.held_bps : option.own_units * unit_rate_bps;
+  const std::int64_t added_bps =
+      std::max<std::int64_t>(rate_bps - option.claimed_units * unit_rate_bps, 0);
+  return static_cast<int>(std::clamp<std::int64_t>((own_bps + added_bps) / unit_rate_bps,
+                                                   option.own_units, unit_count));
+}
+
 int get_unpreempted_units(const BeamOption& option) {
-  return option.own_units + std::max(option.free_units, 0);
+  const int unit_count = option.own_units + std::max(option.free_units, 0);
+  return option.backhaul ? limit_to_backhaul(option, unit_count, option.backhaul->free_bps)
+                         : unit_count;
 }
 
 int get_obtainable_units(const BeamOption& option, const Rank& rank) {
@@ -19,7 +32,10 @@ int get_obtainable_units(const BeamOption& option, const Rank& rank) {
   const auto end = std::ranges::find_if(option.lowest_ranks,
                                         [&](const RankedUnits& row) { return row.rank >= rank; });
   const int lower_units = end == option.lowest_ranks.begin() ? 0 : std::prev(end)->unit_count;
-  return option.own_units + std::max(option.free_units + lower_units, 0);
+  const int unit_count = option.own_units + std::max(option.free_units + lower_units, 0);
+  return option.backhaul
+             ? limit_to_backhaul(option, unit_count, option.backhaul->get_obtainable_bps(rank))
+             : unit_count;
 }
 
 /// Returns the highest rank that a floor of `unit_count` preempts.

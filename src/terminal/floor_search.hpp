@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "protocol/backhaul_room.hpp"
 #include "protocol/claim_rows.hpp"
 
 namespace skylease::terminal {
@@ -21,7 +22,10 @@ struct BeamOption {
   bool has_units = false;        ///< Units on this beam already serve the terminal.
   bool has_reservation = false;  ///< The link's lease names this beam for its failure headroom.
   bool is_draining = false;
-  bool is_reassignable = false;  ///< Any claim is served by the next map.
+  bool is_reassignable = false;            ///< Any claim is served by the next map.
+  const BackhaulRoom* backhaul = nullptr;  ///< Null without a known limit.
+  std::int64_t held_bps = 0;               ///< Of the terminal's floor on any beam of the node.
+  int claimed_units = 0;  ///< Of the host's claims on this beam that `backhaul` does not count yet.
 };
 
 struct FloorNeed {

@@ -47,6 +47,13 @@ void RoomCache::add_claim(AccessNodeId node, BeamIndex beam, int unit_count, Tim
 }
 
 bool RoomCache::apply_reply(AccessNodeId node, const wire::ClaimReply& reply) {
+  if (reply.has_backhaul_room()) {
+    std::optional<BackhaulRoom> room = decode_backhaul_room(reply.backhaul_room());
+    if (!room) return false;
+    BackhaulRoom& previous = backhaul_rooms_[node];
+    revision_ += previous.free_bps != room->free_bps;
+    previous = std::move(*room);
+  }
   for (const wire::BeamRoom& room : reply.rooms()) {
     auto lowest_ranks = decode_rows<RankedUnits>(room.lowest_ranks());
     if (!lowest_ranks || room.beam() >= beams_per_satellite ||

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/backhaul_room.hpp"
 #include "protocol/claim_rows.hpp"
 #include "protocol/messages.pb.h"
 #include "terminal/host_clock.hpp"
@@ -40,6 +41,11 @@ class RoomCache {
   /// Returns null unless the node has answered recently. The result is valid until the next call
   /// that is not const.
   const BeamRoom* find_room(AccessNodeId node, BeamIndex beam) const;
+  /// Returns null for a node without a limit. The result is valid like that of `find_room`.
+  const BackhaulRoom* find_backhaul_room(AccessNodeId node) const {
+    const auto entry = backhaul_rooms_.find(node);
+    return entry == backhaul_rooms_.end() ? nullptr : &entry->second;
+  }
   /// Returns the units of the claims that the room does not count yet.
   int get_claimed_units(AccessNodeId node, BeamIndex beam) const;
   /// Queues a query if one is due. Returns true while the first answer can still be in flight.
@@ -71,6 +77,7 @@ class RoomCache {
 
   const HostClock& clock_;
   boost::unordered_flat_map<std::pair<AccessNodeId, BeamIndex>, Entry> entries_;
+  std::map<AccessNodeId, BackhaulRoom> backhaul_rooms_;  ///< As recent as the rooms of the node.
   std::map<AccessNodeId, RoomQuery> queries_;
   std::uint64_t revision_ = 0;
   Duration lifetime_ = room_lifetime;

@@ -132,6 +132,8 @@ RecordedRun PlantedHistoryTest::record_run() const {
   }
   if (!floors.empty())
     files.push_back(write_rows({Role::access_node, cell_a}, 0, is_any_user, floors));
+  for (const GatewayLeaseRecord& lease : gateway_leases)
+    files.push_back(write_rows(to_address(lease.access_node), 0, is_any_user, std::array{lease}));
   for (const GrantRecord& grant : grants) {
     const NodeAddress node = to_address(grant.access_node);
     if (std::ranges::count(files, node, &RecordFile::node) == 0) files.push_back({node});

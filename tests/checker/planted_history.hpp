@@ -70,7 +70,8 @@ class PlantedHistoryTest : public testing::Test {
   std::deque<GrantRecord> grants;
   std::deque<GeneratorLagRecord> generator_lags;
   std::map<std::uint32_t, std::deque<PlanRecord>> plans_by_incarnation;  ///< Of cell A.
-  std::deque<FloorRecord> floors;           ///< Of the first incarnation of cell A.
+  std::deque<FloorRecord> floors;  ///< Of the first incarnation of cell A.
+  std::deque<GatewayLeaseRecord> gateway_leases;
   std::deque<EpochRecord> planning_passes;  ///< Of controller 0.
   std::deque<LedgerRecord> ledger;          ///< Of controller 0.
 };

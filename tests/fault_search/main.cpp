@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "core/errors.hpp"
+#include "fault_search/backhaul_generator.hpp"
 #include "fault_search/clock_generator.hpp"
 #include "fault_search/cpu_load_generator.hpp"
 #include "fault_search/layout_generator.hpp"
@@ -36,6 +37,12 @@ struct Arguments {
 std::string generate_class_scenario(std::string_view class_name, std::uint64_t seed,
                                     int max_fault_count) {
   if (class_name == "small") return generate_small_scenario(seed, max_fault_count);
+  if (class_name == "backhaul")
+    return add_backhaul_limits(generate_small_scenario(seed, max_fault_count), seed);
+  if (class_name == "backhaul-single") {
+    return add_backhaul_limits(
+        generate_realistic_scenario(seed, FaultMode::single, max_fault_count), seed);
+  }
   if (class_name == "clocks") return generate_clock_scenario(seed, max_fault_count);
   if (class_name == "starved") return generate_starved_scenario(seed, max_fault_count);
   if (class_name == "dense") return generate_dense_scenario(seed, max_fault_count);
@@ -99,7 +106,7 @@ void add_options(CLI::App& app, Arguments& arguments) {
       app.add_option("--class", arguments.class_names, "Scenario classes; each is reported apart")
           ->delimiter(',')
           ->check(CLI::IsMember({"small", "low-limits", "clocks", "no-fault", "single", "several",
-                                 "starved", "dense"}));
+                                 "starved", "dense", "backhaul", "backhaul-single"}));
   app.add_option("--seed", arguments.first_seed, "First seed");
   CLI::Option* count_option =
       app.add_option("--count", arguments.seed_count, "Number of seeds per class")

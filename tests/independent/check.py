@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 
+from .backhaul import find_backhaul_excesses
 from .faults import Network
 from .leases import check_leases
 from .safety import check_safety
@@ -72,6 +73,9 @@ def check_history(history, coverage_batches, parameters, job_count=1):
     violations = check_safety(history, parameters.max_links, job_count)
     epoch_count = round(parameters.duration_s * 1000 / EPOCH_MS)
     network = Network(history, epoch_count, parameters.replica_count, parameters.gateway_count)
+    excesses = find_backhaul_excesses(history, epoch_count)
+    if len(excesses):
+        violations["overcommit"] = pd.concat([violations["overcommit"], excesses])
     violations |= check_leases(history, network)
     checker = ServiceChecker(history, network, parameters)
     for users, coverage in coverage_batches:

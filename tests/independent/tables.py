@@ -3,7 +3,7 @@
 import io
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 
 import numpy as np
 import pandas as pd
@@ -42,10 +42,12 @@ class History:
     floors: pd.DataFrame
     interference: pd.DataFrame
     external: pd.DataFrame
+    backhaul: pd.DataFrame = field(default_factory=pd.DataFrame)
+    gateway_leases: pd.DataFrame = field(default_factory=pd.DataFrame)
 
     def select_partition(self, column, index, count):
         """Keeps the rows whose `column` is `index` modulo `count`, and the tables without it."""
-        tables = (getattr(self, field.name) for field in fields(self))
+        tables = (getattr(self, each.name) for each in fields(self))
         return History(
             *(rows[rows[column] % count == index] if column in rows else rows for rows in tables)
         )
@@ -84,7 +86,7 @@ def parse_chunks(stream, job_count, chunk_bytes=CHUNK_BYTES):
 
 
 def export_history(program, directories, job_count=1):
-    names = (field.name for field in fields(History))
+    names = (each.name for each in fields(History))
     return History(
         *(export_table(program, directories, name, job_count=job_count) for name in names)
     )

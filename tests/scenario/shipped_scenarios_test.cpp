@@ -23,8 +23,8 @@ std::vector<std::string> find_failures(const Scenario& scenario) {
 
 TEST(ShippedScenariosTest, FullSizeScenariosHaveTheStatedCounts) {
   for (const std::string name :
-       {"zanthe", "zanthe-faults", "setting-storm", "double-grant", "reconnect-flood", "overload",
-        "zanthe-peak", "zanthe-10x", "zanthe-10x-hotspots"}) {
+       {"zanthe", "zanthe-faults", "zanthe-backhaul", "setting-storm", "double-grant",
+        "reconnect-flood", "overload", "zanthe-peak", "zanthe-10x", "zanthe-10x-hotspots"}) {
     SCOPED_TRACE(name);
     const Scenario scenario = load_shipped_scenario(name);
     const std::size_t scale = name.starts_with("zanthe-10x") ? 10 : 1;

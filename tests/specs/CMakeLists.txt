@@ -30,6 +30,7 @@ skylease_add_model_test(shortened_leases leases BOUNDS UNSHORTENED_LEAD=0
   WEAKENED NO_SHORTENED_RENEWAL)
 skylease_add_model_test(leases_of_one_epoch leases BOUNDS UNSHORTENED_LEAD=0 GRANT_EPOCHS=1
   WEAKENED SILENCE_IGNORES_CLOCK_ERROR)
+skylease_add_model_test(gateway_leases gateway_leases WEAKENED NO_RESTART_WAIT NO_CLOCK_MARGIN)
 skylease_add_model_test(fencing fencing
   WEAKENED NO_TERM_CHECK NO_INCARNATION_CHECK CONFIRM_BEFORE_INCARNATION NO_RESTAMP)
 skylease_add_model_test(floors_with_delayed_claims floors BOUNDS PLANNED_USERS=2 DELAYED_USERS=2

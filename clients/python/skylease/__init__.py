@@ -2,10 +2,10 @@
 
 from .batches import BatchError, NewTerminal, TerminalUpdate, Terms
 from .client import Client, Terminal
-from .models import Link, RegionStatus, Status, TerminalState, UnitRange
+from .models import GatewayLoad, Link, RegionStatus, Status, TerminalState, UnitRange
 from .transport import ApiError
 
 __all__ = [
-    "ApiError", "BatchError", "Client", "Link", "NewTerminal", "RegionStatus", "Status", "Terminal",
-    "TerminalState", "TerminalUpdate", "Terms", "UnitRange",
+    "ApiError", "BatchError", "Client", "GatewayLoad", "Link", "NewTerminal", "RegionStatus",
+    "Status", "Terminal", "TerminalState", "TerminalUpdate", "Terms", "UnitRange",
 ]

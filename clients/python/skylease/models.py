@@ -7,7 +7,9 @@ Json = dict[str, Any]
 ListedAdmission = Literal["inactive", "requesting", "refused", "admitted", "suspended", "released"]
 Admission = Literal[ListedAdmission, "deleted"]
 AdmissionFilter = Literal[ListedAdmission, "changing"]
-Model = TypeVar("Model", "UnitRange", "Link", "TerminalState", "RegionStatus", "Status")
+Model = TypeVar(
+    "Model", "UnitRange", "Link", "TerminalState", "RegionStatus", "GatewayLoad", "Status"
+)
 
 
 @dataclass(frozen=True)
@@ -87,6 +89,17 @@ class RegionStatus:
 
 
 @dataclass(frozen=True)
+class GatewayLoad:
+    """Of a gateway that has a capacity. `floor_bps` is the part for minimums and first units."""
+
+    name: str
+    capacity_bps: int
+    leased_bps: int
+    floor_bps: int
+    is_full: bool
+
+
+@dataclass(frozen=True)
 class Status:
     time_s: float
     admitted_users: int
@@ -98,6 +111,7 @@ class Status:
     serving: bool
     down_nodes: tuple[str, ...]
     regions: tuple[RegionStatus, ...]
+    gateway_loads: tuple[GatewayLoad, ...]
 
 
 def _parse_model(model: type[Model], source: Json, **parsed_fields: object) -> Model:
@@ -118,4 +132,7 @@ def parse_terminal_state(source: Json) -> TerminalState:
 
 def parse_status(source: Json) -> Status:
     regions = tuple(_parse_model(RegionStatus, item) for item in source["regions"])
-    return _parse_model(Status, source, down_nodes=tuple(source["down_nodes"]), regions=regions)
+    loads = tuple(_parse_model(GatewayLoad, item) for item in source["gateway_loads"])
+    return _parse_model(
+        Status, source, down_nodes=tuple(source["down_nodes"]), regions=regions, gateway_loads=loads
+    )

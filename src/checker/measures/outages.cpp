@@ -50,8 +50,10 @@ std::optional<OutageCause> find_physical_cause(const UserTimeline& user, BeamId 
   if (path.get_segment(epoch).fade.blocked) return OutageCause::blockage;
   const BeamMask beams = user.channel.get_covering_beams(beam.node, epoch);
   if (beam.index < beams_per_satellite && (beams >> beam.index & 1) != 0) {
-    if (user.channel.get_signal_epochs(beam.node).contains(epoch)) return std::nullopt;
-    return OutageCause::fade;
+    if (!user.channel.get_signal_epochs(beam.node).contains(epoch)) return OutageCause::fade;
+    const NodeTraffic* traffic = context.backhaul.find_traffic(beam.node);
+    if (traffic && traffic->failed_epochs.contains(epoch)) return OutageCause::gateway_loss;
+    return std::nullopt;
   }
   if (!context.network.is_satellite(beam.node)) return OutageCause::cell_exit;
   if (path.get_segment(epoch).tile != path.get_segment(epoch - 1).tile) {

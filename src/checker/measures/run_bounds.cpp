@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "bounds/allocation_bounds.hpp"
+#include "bounds/backhaul_bound.hpp"
 #include "bounds/channel_snapshot.hpp"
 #include "bounds/forced_link_changes.hpp"
 #include "bounds/streamed_traffic_bound.hpp"
@@ -61,6 +62,36 @@ std::vector<DemandSample> read_demand_samples(const RunContext& context, Threadi
   return samples;
 }
 
+bounds::BackhaulLimits make_backhaul_limits(const RunContext& context, Epoch epoch) {
+  bounds::BackhaulLimits limits{[&context, epoch](AccessNodeId node) {
+    bounds::BackhaulLimits::Node result{
+        static_cast<double>(to_rate_limit(context.network.get_payload(node).feeder_bps))};
+    for (std::size_t index = 0; index < context.network.gateways.size(); ++index) {
+      if (context.gateway_reach.get_working_epochs(node, to_id<GatewayId>(index)).contains(epoch))
+        result.gateways.push_back(to_id<GatewayId>(index));
+    }
+    return result;
+  }};
+  for (const GatewaySite& gateway : context.network.gateways)
+    limits.capacities_bps.push_back(static_cast<double>(to_rate_limit(gateway.capacity_bps)));
+  return limits;
+}
+
+double compute_flow_bound_bps(bounds::ChannelSnapshot& channel,
+                              std::span<const bounds::UserDemand> users,
+                              const bounds::BackhaulLimits& limits) {
+  std::map<AccessNodeId, double> demands_bps;
+  for (const bounds::UserDemand& user : users) {
+    std::optional<AccessNodeId> previous_node;
+    for (const bounds::BeamOption& option :
+         channel.find_options(user.position, user.shadowing_db, user.fade)) {
+      if (std::exchange(previous_node, option.node) != option.node)
+        demands_bps[option.node] += user.rate_bps;
+    }
+  }
+  return bounds::compute_backhaul_flow_bps(demands_bps, limits);
+}
+
 double compute_sample_bound_bps(const RunContext& context, DemandSample sample, bool is_streamed) {
   // The order of collection depends on the threads, and the solver's rounding on the order.
   std::ranges::sort(sample.rates_bps);
@@ -74,13 +105,23 @@ double compute_sample_bound_bps(const RunContext& context, DemandSample sample, 
     users.push_back({position, get_fade(context.active_fades[sample.epoch], position),
                      context.world.get_user(user).shadowing_db, rate_bps});
   }
-  if (is_streamed) return bounds::compute_streamed_traffic_bound_bps(channel, users);
+  const bool has_limits =
+      !context.network.payloads.empty() || !context.backhaul.get_leased_rates().empty();
+  const bounds::BackhaulLimits limits = make_backhaul_limits(context, sample.epoch);
+  // A program that is too large is bounded by its beams and by its backhaul separately.
+  const auto apply_limits = [&](double bound_bps) {
+    return has_limits ? std::min(bound_bps, compute_flow_bound_bps(channel, users, limits))
+                      : bound_bps;
+  };
+  if (is_streamed) return apply_limits(bounds::compute_streamed_traffic_bound_bps(channel, users));
   bounds::AllocationProblem problem;
   for (const bounds::UserDemand& user : users) {
     problem.add_user(channel.find_options(user.position, user.shadowing_db, user.fade),
                      {0, user.rate_bps});
   }
-  return bounds::compute_traffic_bound_bps(problem);
+  const std::optional<double> optimum_bps =
+      has_limits ? bounds::solve_backhaul_program(problem, limits) : std::nullopt;
+  return optimum_bps ? *optimum_bps : apply_limits(bounds::compute_traffic_bound_bps(problem));
 }
 
 }  // namespace

@@ -196,6 +196,29 @@ void measure_restores(const UserTimeline& user, const std::vector<LinkDrop>& dro
   }
 }
 
+void measure_lease_restores(const UserTimeline& user, ServiceMeasures& measures) {
+  if (user.context.backhaul.get_leased_rates().empty()) return;
+  std::set<Time> loss_times;
+  for (const ServiceSpan& span : user.service) {
+    for (const GrantRecord* grant : span.grants) {
+      for (const Time time : user.context.backhaul.find_traffic(grant->access_node)->lease_losses) {
+        if (span.carries_traffic(*grant) && span.epochs.contains(get_epoch(time) - 1))
+          loss_times.insert(time);
+      }
+    }
+  }
+  for (const Time time : loss_times) {
+    const Epoch epoch = get_epoch(time);
+    const std::optional<EpochSpan> guaranteed = user.guaranteed.find_span(epoch);
+    if (!guaranteed || !is_measured(user, time) || !user.usable.contains(epoch) ||
+        !user.served.contains(epoch - 1)) {
+      continue;
+    }
+    if (const auto restore_time = find_time_to_service(user, time, stable_epochs, guaranteed->end))
+      measures.lease_restore_times.add_sample(*restore_time);
+  }
+}
+
 void measure_waits(const UserTimeline& user, ServiceMeasures& measures) {
   const EpochSet entitled = user.active & user.usable;
   std::uint32_t previous_bps = 0;
@@ -389,6 +412,7 @@ void ServiceMeasures::add_user(const UserTimeline& user, const std::vector<LinkD
   count_tile_admissions(user, *this);
   if (user.has_minimum()) {
     measure_availability(user, *this);
+    measure_lease_restores(user, *this);
   } else {
     measure_waits(user, *this);
   }
@@ -427,6 +451,7 @@ void ServiceMeasures::merge_measures(const ServiceMeasures& other) {
   for (const auto& [key, times] : other.unplanned_restore_times) {
     unplanned_restore_times[key].merge_histogram(times);
   }
+  lease_restore_times.merge_histogram(other.lease_restore_times);
   interrupted_handovers += other.interrupted_handovers;
   drops_without_alternative += other.drops_without_alternative;
   best_effort_waits.merge_histogram(other.best_effort_waits);

@@ -108,6 +108,8 @@ struct ServiceMeasures {
   /// `infinite_time` stands for a user who never recovered.
   std::map<std::pair<TrafficClass, DropKind>, DurationHistogram> restore_times;
   std::map<std::pair<TrafficClass, DropCause>, DurationHistogram> unplanned_restore_times;
+  /// Of minimums on a node that had a lease at a gateway when that failed.
+  DurationHistogram lease_restore_times;
   /// Planned restores of minimums that an unplanned drop prolonged.
   std::uint64_t interrupted_handovers = 0;
   std::uint64_t drops_without_alternative = 0;

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "checker/parallel.hpp"
+#include "checker/promises/spare_backhaul.hpp"
 #include "checker/promises/spare_capacity.hpp"
 #include "history/enum_names.hpp"
 #include "radio/link_budget.hpp"
@@ -93,7 +94,8 @@ std::optional<Displacement> find_displacement(const UserTimeline& user, EpochSpa
     displacement.lost_beams.push_back(
         {get_beam(*grant),
          std::min(previous.unit_count, count_units_for_rate(*grant, user.get_min_rate_bps(epoch))),
-         grant->version, grant->origin, find_grant_loss_cause(user, *grant, epoch)});
+         grant->version, grant->origin, find_grant_loss_cause(user, *grant, epoch),
+         get_granted_unit_rate(*grant)});
   }
   mark_immaterial_beams(same_grants.grants, user.get_working_grants(epoch), displacement);
   return displacement;
@@ -231,6 +233,7 @@ class DisplacementCheck {
       : context_(context),
         spare_(needed_units),
         held_units_(held_units),
+        backhaul_(context, held_units),
         unobserved_(context, gaps) {}
 
   void check_preemption(const Displacement& displacement, ViolationLog& log) {
@@ -241,6 +244,8 @@ class DisplacementCheck {
       if (displacement.has_notice && occupancy.unit_count + lost.unit_count > units_per_beam) {
         return log.add_exemption(Exemption::preemption);
       }
+      if (displacement.has_notice && lacks_backhaul(displacement, lost))
+        return log.add_exemption(Exemption::preemption);
       if (displacement.has_notice &&
           count_announced_units(displacement, lost.beam) + lost.unit_count > units_per_beam) {
         return log.add_exemption(Exemption::unobserved_preemption);
@@ -322,6 +327,26 @@ class DisplacementCheck {
     }
     const auto peak = std::ranges::max_element(counts);
     return {*peak, epochs.start + (peak - counts.begin())};
+  }
+
+  /// True if the feeder link or the gateways cannot carry `lost` beside the higher ranks and first
+  /// units of its node.
+  bool lacks_backhaul(const Displacement& displacement, const LostBeam& lost) {
+    const AccessNodeId node = lost.beam.node;
+    if (!backhaul_.is_limited(node)) return false;
+    const Epoch start = displacement.epochs.start;
+    const EpochSpan epochs =
+        get_reuse_epochs(displacement).clip_to(get_window(start)).clip_to(context_.epochs);
+    EpochVector<std::int64_t> rates_bps = backhaul_.compute_gateway_rates(node, epochs);
+    for (std::int64_t& rate_bps : rates_bps)
+      rate_bps = std::min(rate_bps, backhaul_.get_feeder_bps(node));
+    for (BeamIndex index = 0; index < beams_per_satellite; ++index) {
+      for (const HeldUnits& row : load_held_units({node, index}, start)) {
+        if (has_precedence(row, displacement.rank, nullptr))
+          rates_bps.add_value(row.epochs, -row.get_rate_bps());
+      }
+    }
+    return std::ranges::min(rates_bps) < std::int64_t{lost.unit_rate_bps} * lost.unit_count;
   }
 
   /// Returns the units of higher ranks and first units in the first epoch of `displacement`, with
@@ -413,6 +438,7 @@ class DisplacementCheck {
   const RunContext& context_;
   SpareCapacity spare_;
   const HeldUnitStore& held_units_;
+  SpareBackhaul backhaul_;
   UnobservedFloors unobserved_;
   std::map<PartitionKey, std::vector<HeldUnits>> held_by_window_;
 };

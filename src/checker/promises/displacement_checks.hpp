@@ -20,6 +20,7 @@ struct LostBeam {
   Epoch version = 0;
   GrantOrigin origin{};
   OutageCause cause{};
+  std::uint32_t unit_rate_bps = 0;
   /// Another beam's loss alone cost the minimum. This one's alone would not have, and keeping it
   /// would not have served the user.
   bool is_immaterial = false;

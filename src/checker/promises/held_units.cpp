@@ -38,16 +38,21 @@ void add_first_units(const UserTimeline& user, const std::vector<LinkDrop>& drop
   const EpochSet recovery = find_recovery_epochs(user, drops);
   if (recovery.is_empty()) return;
   boost::container::flat_map<BeamId, EpochSet> epochs_by_beam;
+  boost::container::flat_map<BeamId, std::uint32_t> unit_rates_bps;
   for (const GrantRecord& grant : user.records.grants) {
     EpochSet epochs = EpochSet(get_announced_epochs(user.context, grant)) & recovery;
     // A user has one floor per access node, so that of a served minimum is no first unit.
     if (grant.units.unit_count > 1) epochs = epochs - (user.guaranteed & user.served);
-    if (!epochs.is_empty()) epochs_by_beam[get_beam(grant)] |= epochs;
+    if (epochs.is_empty()) continue;
+    epochs_by_beam[get_beam(grant)] |= epochs;
+    std::uint32_t& unit_rate_bps = unit_rates_bps[get_beam(grant)];
+    unit_rate_bps = std::max(unit_rate_bps, get_granted_unit_rate(grant));
   }
   const Rank rank{.user = user.id, .priority = first_unit_priority};
   for (const auto& [beam, epochs] : epochs_by_beam) {
     for (const EpochSpan span : epochs) {
-      add_to_windows(writer, beam.node, span, HeldUnits{span, rank, beam, 1});
+      add_to_windows(writer, beam.node, span,
+                     HeldUnits{span, rank, beam, 1, unit_rates_bps.at(beam)});
     }
   }
 }
@@ -72,7 +77,9 @@ std::vector<HeldUnits> sum_ranges(const UserTimeline& user) {
       const EpochSpan epochs = get_announced_epochs(user.context, *grant).clip_to(rate_epochs);
       if (rate_bps == 0 || epochs.is_empty()) continue;
       if (rows.empty() || rows.back().beam != get_beam(*grant) || rows.back().epochs != epochs) {
-        rows.push_back({.epochs = epochs, .beam = get_beam(*grant)});
+        rows.push_back({.epochs = epochs,
+                        .beam = get_beam(*grant),
+                        .unit_rate_bps = get_granted_unit_rate(*grant)});
       }
       rows.back().unit_count = std::min(rows.back().unit_count + grant->units.unit_count,
                                         count_units_for_rate(*grant, rate_bps));
@@ -86,14 +93,16 @@ void add_minimum_units(const UserTimeline& user, HeldUnitStore::Writer& writer) 
   for (auto row = rows.begin(); row != rows.end(); ++row) {
     if (const auto next = std::next(row);
         next != rows.end() && next->beam == row->beam && next->epochs.start <= row->epochs.end) {
-      if (next->unit_count == row->unit_count) next->epochs.start = row->epochs.start;
+      if (next->unit_count == row->unit_count && next->unit_rate_bps == row->unit_rate_bps)
+        next->epochs.start = row->epochs.start;
       row->epochs.end = next->epochs.start;
     }
     if (row->epochs.is_empty()) continue;
     for (const RankSpan& ranked : find_overlapping(user.admission.ranks, row->epochs)) {
       const EpochSpan epochs = row->epochs.clip_to(ranked.epochs);
-      add_to_windows(writer, row->beam.node, epochs,
-                     HeldUnits{epochs, ranked.rank, row->beam, row->unit_count});
+      add_to_windows(
+          writer, row->beam.node, epochs,
+          HeldUnits{epochs, ranked.rank, row->beam, row->unit_count, row->unit_rate_bps});
     }
   }
 }

@@ -15,6 +15,9 @@ struct HeldUnits {
   Rank rank;
   BeamId beam;
   int unit_count = 0;
+  std::uint32_t unit_rate_bps = 0;
+
+  std::int64_t get_rate_bps() const { return std::int64_t{unit_rate_bps} * unit_count; }
 };
 
 /// By access node and window. A row is in every window that it overlaps.

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "checker/parallel.hpp"
+#include "checker/promises/spare_backhaul.hpp"
 #include "checker/promises/spare_capacity.hpp"
 #include "radio/link_budget.hpp"
 
@@ -65,6 +66,7 @@ struct Offer {
   int unit_count = 0;
   /// Those of `unit_count` that lower priorities hold, or lower ranks acquired during the wait.
   int lower_rank_count = 0;
+  std::int64_t gateway_bps = no_limit_bps;  ///< What the gateways of its node have spare.
 };
 
 /// The best offers of distinct access nodes, in descending order.
@@ -78,10 +80,11 @@ void insert_offer(Offer offer, BestOffers& offers) {
 
 class ShortfallCheck {
  public:
-  ShortfallCheck(const RunContext& context, SpareCapacity& spare, Visibility& visibility,
-                 const Shortfall& shortfall)
+  ShortfallCheck(const RunContext& context, SpareCapacity& spare, SpareBackhaul& backhaul,
+                 Visibility& visibility, const Shortfall& shortfall)
       : context_(context),
         spare_(spare),
+        backhaul_(backhaul),
         shortfall_(shortfall),
         profile_(context.world.get_user(shortfall.user)),
         channel_(context, visibility, shortfall.user, profile_),
@@ -156,9 +159,13 @@ class ShortfallCheck {
 
   bool carries_minimum(const BestOffers& offers, Epoch epoch) const {
     std::int64_t rate_bps = 0;
+    // The nodes of the parts can have the same gateways.
+    std::int64_t gateway_bps = 0;
     for (const Offer& offer :
          std::span(offers).first(shortfall_.terms.get_link_limit(epoch, profile_.terms))) {
-      rate_bps += offer.rate_bps;
+      if (offer.rate_bps == 0) break;
+      gateway_bps = std::max(gateway_bps, offer.gateway_bps);
+      rate_bps = std::min(rate_bps + offer.rate_bps, gateway_bps);
     }
     return rate_bps >= get_min_rate_bps(epoch);
   }
@@ -184,6 +191,7 @@ class ShortfallCheck {
       EpochVector<Offer> offers(epochs);
       for (const auto& [index, cqis] : cqis_by_beam)
         improve_offers(wait, {node, index}, cqis, offers);
+      if (backhaul_.is_limited(node)) limit_offers(wait, node, offers);
       for (Epoch epoch = epochs.start; epoch < epochs.end; ++epoch) {
         insert_offer(offers[epoch], best_offers[epoch]);
       }
@@ -208,6 +216,35 @@ class ShortfallCheck {
       if (rate_bps > offers[epoch].rate_bps) {
         offers[epoch] = {rate_bps, beam, cqis[epoch], unit_count, lower_rank_counts[epoch]};
       }
+    }
+  }
+
+  /// Lowers `offers` to what the feeder link and the gateways of `node` have spare.
+  void limit_offers(const Wait& wait, AccessNodeId node, EpochVector<Offer>& offers) {
+    const EpochSpan epochs = offers.get_epochs();
+    EpochVector<std::int64_t> needed_bps(epochs);
+    for (BeamIndex index = 0; index < beams_per_satellite; ++index) {
+      visit_lower_ranks(wait, {node, index}, epochs,
+                        [&](const NeededUnits& row, EpochSpan overlap) {
+                          needed_bps.add_value(overlap, -row.get_rate_bps());
+                        });
+      for (const NeededUnits& row : spare_.load_usage({node, index}, epochs.start).get_rows()) {
+        if (row.rank.user != shortfall_.user) needed_bps.add_value(row.epochs, row.get_rate_bps());
+      }
+    }
+    const EpochVector<std::int64_t> gateway_bps = backhaul_.compute_gateway_rates(node, epochs);
+    for (Epoch epoch = epochs.start; epoch < epochs.end; ++epoch) {
+      Offer& offer = offers[epoch];
+      if (offer.rate_bps == 0) continue;
+      const std::int64_t unit_rate_bps = get_unit_rate_bps(offer.cqi);
+      const auto count_units = [&](std::int64_t limit_bps) {
+        return std::max<std::int64_t>(limit_bps - needed_bps[epoch], 0) / unit_rate_bps;
+      };
+      offer.gateway_bps = count_units(gateway_bps[epoch]) * unit_rate_bps;
+      offer.unit_count = static_cast<int>(std::min<std::int64_t>(
+          offer.unit_count,
+          count_units(std::min(gateway_bps[epoch], backhaul_.get_feeder_bps(node)))));
+      offer.rate_bps = offer.unit_count * unit_rate_bps;
     }
   }
 
@@ -294,6 +331,7 @@ class ShortfallCheck {
 
   const RunContext& context_;
   SpareCapacity& spare_;
+  SpareBackhaul& backhaul_;
   const Shortfall& shortfall_;
   UserProfile profile_;
   UserChannel channel_;
@@ -325,25 +363,26 @@ void collect_shortfall(const UserTimeline& user, const std::vector<LinkDrop>& dr
 }
 
 std::uint64_t check_shortfalls(const RunContext& context, const NeededUnitStore& needed_units,
-                               std::vector<Shortfall> shortfalls, Threading threading,
-                               ViolationLog& log) {
+                               const HeldUnitStore& held_units, std::vector<Shortfall> shortfalls,
+                               Threading threading, ViolationLog& log) {
   std::ranges::sort(shortfalls, {}, &Shortfall::user);
   std::uint64_t unserved_count = 0;
   std::mutex mutex;
-  run_batches(shortfalls.size(), shortfalls_per_task, threading,
-              [&](std::size_t start, std::size_t end) {
-                Visibility visibility(context);
-                SpareCapacity spare(needed_units);
-                ViolationLog task_log;
-                std::uint64_t task_unserved_count = 0;
-                for (const Shortfall& shortfall : std::span(shortfalls).first(end).subspan(start)) {
-                  task_unserved_count +=
-                      ShortfallCheck(context, spare, visibility, shortfall).check_waits(task_log);
-                }
-                const std::scoped_lock lock(mutex);
-                unserved_count += task_unserved_count;
-                log.merge_log(task_log);
-              });
+  run_batches(
+      shortfalls.size(), shortfalls_per_task, threading, [&](std::size_t start, std::size_t end) {
+        Visibility visibility(context);
+        SpareCapacity spare(needed_units);
+        SpareBackhaul backhaul(context, held_units);
+        ViolationLog task_log;
+        std::uint64_t task_unserved_count = 0;
+        for (const Shortfall& shortfall : std::span(shortfalls).first(end).subspan(start)) {
+          task_unserved_count +=
+              ShortfallCheck(context, spare, backhaul, visibility, shortfall).check_waits(task_log);
+        }
+        const std::scoped_lock lock(mutex);
+        unserved_count += task_unserved_count;
+        log.merge_log(task_log);
+      });
   return unserved_count;
 }
 

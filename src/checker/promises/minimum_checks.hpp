@@ -7,6 +7,7 @@
 
 #include "checker/checker.hpp"
 #include "checker/measures/outages.hpp"
+#include "checker/promises/held_units.hpp"
 #include "checker/promises/needed_units.hpp"
 #include "checker/promises/violations.hpp"
 #include "checker/records/link_events.hpp"
@@ -38,7 +39,7 @@ void collect_shortfall(const UserTimeline& user, const std::vector<LinkDrop>& dr
 
 /// Returns the number of suspended users that had enough spare capacity throughout the last second.
 std::uint64_t check_shortfalls(const RunContext& context, const NeededUnitStore& needed_units,
-                               std::vector<Shortfall> shortfalls, Threading threading,
-                               ViolationLog& log);
+                               const HeldUnitStore& held_units, std::vector<Shortfall> shortfalls,
+                               Threading threading, ViolationLog& log);
 
 }  // namespace skylease::checker

@@ -67,18 +67,21 @@ class RowBuilder {
         unserved_(EpochSet(user.context.epochs) - user.served),
         waiting_(user.guaranteed - user.served) {}
 
-  void add_units(EpochSpan epochs, const Rank& rank, BeamId beam, int unit_count) {
+  void add_units(EpochSpan epochs, const Rank& rank, const GrantRecord& grant, int unit_count) {
+    const BeamId beam = get_beam(grant);
     NeededUnits row{.epochs = epochs,
                     .rank = rank,
                     .arrival_epoch = rank.admission_epoch,
                     .reuse_epoch = epochs.start,
                     .beam = beam,
                     .unit_count = unit_count,
+                    .unit_rate_bps = get_granted_unit_rate(grant),
                     .added_count = unit_count};
     if (NeededUnits* previous = find_recent_row(beam, epochs.start)) {
       const bool is_adjacent = previous->epochs.end == epochs.start;
       if (is_adjacent && previous->unit_count == unit_count && previous->rank == rank) {
         previous->epochs.end = epochs.end;
+        previous->unit_rate_bps = std::max(previous->unit_rate_bps, row.unit_rate_bps);
         return;
       }
       if (is_adjacent) row.added_count = std::max(0, unit_count - previous->unit_count);
@@ -166,7 +169,9 @@ void add_needed_units(const UserTimeline& user, NeededUnitStore::Writer& writer)
     for (const EpochSpan epochs : EpochSet(span.epochs) - released) {
       for (const RankSpan& ranked : find_overlapping(user.admission.ranks, epochs)) {
         for (const auto& [beam, unit_count] : counts) {
-          builder.add_units(epochs.clip_to(ranked.epochs), ranked.rank, beam, unit_count);
+          const auto grant = std::ranges::find(
+              span.grants, beam, [](const GrantRecord* each) { return get_beam(*each); });
+          builder.add_units(epochs.clip_to(ranked.epochs), ranked.rank, **grant, unit_count);
         }
       }
     }

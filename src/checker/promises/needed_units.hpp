@@ -22,17 +22,25 @@ struct NeededUnits {
   Epoch reuse_epoch = 0;
   BeamId beam;
   int unit_count = 0;
-  int added_count = 0;  ///< The increase over the epoch before `epochs`.
+  std::uint32_t unit_rate_bps = 0;  ///< The highest in `epochs`.
+  int added_count = 0;              ///< The increase over the epoch before `epochs`.
   /// The user had been served for at most 2 s between `arrival_epoch` and the increase.
   bool is_first_grant = false;
   /// A release or the channel ended these units, and not a withdrawal.
   bool is_freed_at_end = false;
   /// The map of `epochs.end` was sent before the user's release could arrive.
   bool is_released_after_map = false;
+
+  std::int64_t get_rate_bps() const { return std::int64_t{unit_rate_bps} * unit_count; }
 };
 
 /// By access node and window. A row is in every window that is within `reuse_epochs` of it.
 using NeededUnitStore = SpilledRows<NeededUnits>;
+
+/// `grant` is not empty.
+inline std::uint32_t get_granted_unit_rate(const GrantRecord& grant) {
+  return grant.rate_bps / grant.units.unit_count;
+}
 
 /// Returns the number of units that carry `rate_bps` at the modulation of non-empty `grant`.
 int count_units_for_rate(const GrantRecord& grant, std::int64_t rate_bps);

@@ -47,8 +47,10 @@ std::vector<GrantSpan> find_held_grants(std::span<const GrantRecord> grants) {
 /// Returns the epochs of `range` in which `grant` works at `cqi` unless it is jammed.
 EpochSet find_planned_epochs(const UserTimeline& user, const GrantRecord& grant, Cqi cqi,
                              EpochSpan range) {
-  return user.channel.get_supported_epochs(get_beam(grant), cqi, range) &
-         user.context.operating_epochs[to_index(grant.access_node)];
+  const EpochSet epochs = user.channel.get_supported_epochs(get_beam(grant), cqi, range) &
+                          user.context.operating_epochs[to_index(grant.access_node)];
+  const NodeTraffic* traffic = user.context.backhaul.find_traffic(grant.access_node);
+  return traffic ? epochs - traffic->failed_epochs : epochs;
 }
 
 /// Returns those epochs of `failure` for which interference alone is to blame: the grant is jammed
@@ -80,13 +82,19 @@ std::vector<GrantSpan> classify_held_grants(UserTimeline& user) {
 }
 
 std::vector<ServiceSpan> split_into_service_spans(const std::vector<GrantSpan>& working,
-                                                  const TermsHistory& terms) {
+                                                  const TermsHistory& terms,
+                                                  const BackhaulTraffic& backhaul) {
   std::vector<Epoch> boundaries;
   for (const auto* rates : {&terms.owed_rates_bps, &terms.held_rates_bps}) {
     for (const auto& step : rates->get_steps().subspan(1)) boundaries.push_back(step.epochs.start);
   }
   for (const GrantSpan& span : working) {
     boundaries.insert(boundaries.end(), {span.epochs.start, span.epochs.end});
+    const NodeTraffic* traffic = backhaul.find_traffic(span.grant->access_node);
+    if (!traffic) continue;
+    for (const auto [start, end] : traffic->reduced_epochs& span.epochs) {
+      for (Epoch epoch = start; epoch <= end; ++epoch) boundaries.push_back(epoch);
+    }
   }
   std::ranges::sort(boundaries);
   boundaries.erase(std::unique(boundaries.begin(), boundaries.end()), boundaries.end());
@@ -102,6 +110,18 @@ std::vector<ServiceSpan> split_into_service_spans(const std::vector<GrantSpan>& 
   }
   std::erase_if(service, [](const ServiceSpan& span) { return span.grants.empty(); });
   return service;
+}
+
+/// Removes from the rate of `span` the bits beyond `min_rate_bps` that the backhaul drops.
+void limit_rate(const BackhaulTraffic& backhaul, std::int64_t min_rate_bps, ServiceSpan& span) {
+  double share = 1;
+  for (const GrantRecord* grant : span.grants) {
+    if (const NodeTraffic* traffic = backhaul.find_traffic(grant->access_node))
+      share = std::min(share, traffic->get_delivered_share(span.epochs.start));
+  }
+  if (share == 1 || span.rate_bps <= min_rate_bps) return;
+  span.rate_bps = min_rate_bps + static_cast<std::int64_t>(
+                                     static_cast<double>(span.rate_bps - min_rate_bps) * share);
 }
 
 std::vector<DemandSpan> sample_demand(std::span<const DemandRecord> rows, EpochSpan run_epochs) {
@@ -175,10 +195,12 @@ UserTimeline::UserTimeline(const RunContext& context, Visibility& visibility, Us
   active = admitted & demanded;
   active |= guaranteed;
 
-  service = split_into_service_spans(classify_held_grants(*this), admission.terms);
+  service =
+      split_into_service_spans(classify_held_grants(*this), admission.terms, context.backhaul);
   for (ServiceSpan& span : service) {
     const std::uint32_t min_rate_bps = get_min_rate_bps(span.epochs.start);
     span.compute_rate(min_rate_bps);
+    limit_rate(context.backhaul, min_rate_bps, span);
     working.add_span(span.epochs);
     if (span.rate_bps >= min_rate_bps) served.add_span(span.epochs);
   }

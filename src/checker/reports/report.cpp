@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "checker/reports/backhaul_report.hpp"
 #include "history/enum_names.hpp"
 #include "radio/link_budget.hpp"
 
@@ -366,6 +367,10 @@ Report make_report(const RunContext& context, const Findings& findings) {
   add_traffic(context, findings.service, report);
   add_user_rates(findings.service.user_rates_bps, report);
   add_bounds(findings.bounds, report);
+  if (Report backhaul = make_backhaul_report(context); !backhaul.is_null()) {
+    backhaul["restore_ms"] = make_recovery_distribution(findings.service.lease_restore_times);
+    report["backhaul"] = std::move(backhaul);
+  }
   return report;
 }
 

@@ -84,6 +84,15 @@ std::string format_distribution(const Report& distribution) {
                      never_count > 0 ? fmt::format("; {} never", never_count) : "");
 }
 
+std::string format_backhaul(const Report& report) {
+  if (!report.contains("backhaul")) return "";
+  const Report& backhaul = report["backhaul"];
+  return fmt::format(
+      "{} of {} limited gateways and {} feeder links were full; {:.3f} Gbit/s dropped",
+      get_count(backhaul["full_gateway_count"]), backhaul["gateways"].size(),
+      get_count(backhaul["full_feeder_count"]), get_number(backhaul["dropped_gbps"]));
+}
+
 std::string format_traffic_bound(const Report& traffic) {
   if (traffic["bound_gbps"].is_null()) return "";
   return fmt::format("{:.3f} Gbit/s on sampled epochs, {:.1f}% delivered",
@@ -191,6 +200,9 @@ Figures list_traffic_figures(const Report& report) {
                               get_number(report["traffic"]["offered_gbps"]),
                               get_number(report["leased_blocks_per_epoch"]))},
       {"Traffic bound", format_traffic_bound(report["traffic"])},
+      {"Backhaul", format_backhaul(report)},
+      {"Restore after a lost lease",
+       report.contains("backhaul") ? format_distribution(report["backhaul"]["restore_ms"]) : ""},
       {"Units with traffic from plans",
        fmt::format("{:.3f}%", 100 * get_number(report["traffic"]["planned_unit_share"]))},
       {"Rate of active users", fmt::format("geometric mean {:.1f}, 5th percentile {:.1f} kbit/s",

@@ -113,6 +113,10 @@ void format_row(const FloorRecord& row, CsvBuffer& csv) {
               row.unit_count * get_unit_rate_bps(std::min(row.cqi, max_cqi)), row.is_first_unit);
 }
 
+void format_row(const GatewayLeaseRecord& row, CsvBuffer& csv) {
+  csv.add_row(row.access_node, row.gateway, row.start_epoch, row.end_epoch, row.rate_bps);
+}
+
 void format_row(const EpochRecord& row, CsvBuffer& csv) {
   csv.add_row(row.region, row.epoch, row.term, row.user_count, row.changed_count, row.compute_us,
               row.missed, row.deferred_count, row.settling_epochs);
@@ -303,6 +307,25 @@ void export_coverage(const ExportJob& job, const RunContext& context) {
   });
 }
 
+void export_backhaul(const ExportJob& job, const RunContext& context) {
+  const Network& network = context.network;
+  if (network.payloads.empty() && context.backhaul.get_leased_rates().empty()) return;
+  const auto format_limit = [](std::optional<std::uint64_t> limit_bps) {
+    return limit_bps ? std::to_string(*limit_bps) : "";
+  };
+  job.write_parts(network.get_access_node_count(), [&](std::size_t node_index, CsvBuffer& csv) {
+    const auto node = to_id<AccessNodeId>(node_index);
+    for (std::size_t index = 0; index < network.gateways.size(); ++index) {
+      const auto gateway = to_id<GatewayId>(index);
+      for (const auto [start, end] :
+           context.gateway_reach.get_visible_epochs(node, gateway) & context.epochs) {
+        csv.add_row(node, gateway, start, end, format_limit(network.get_payload(node).feeder_bps),
+                    format_limit(network.gateways[index].capacity_bps));
+      }
+    }
+  });
+}
+
 void export_tiles(const ExportJob& job, const RunContext& context) {
   write_channels(job, context, [&](UserId user, const UserChannel& channel, CsvBuffer& csv) {
     const Network& network = context.network;
@@ -394,10 +417,14 @@ constexpr Table tables[] = {
     {"plans", "time_ms,access_node,region,term,sequence,result", export_records<PlanRecord>},
     {"floors", "epoch,access_node,beam,user,unit_count,rate_bps,first_unit",
      export_records<FloorRecord>},
+    {"gateway_leases", "access_node,gateway,start_epoch,end_epoch,rate_bps",
+     export_records<GatewayLeaseRecord>},
     {"epochs",
      "region,epoch,term,user_count,changed_count,compute_us,missed,deferred_count,settling_epochs",
      export_records<EpochRecord>},
     {"faults", "start_ms,end_ms,action,node,region,peers,sync_ms", export_faults},
+    {"backhaul", "access_node,gateway,start_epoch,end_epoch,feeder_bps,capacity_bps",
+     export_windows<export_backhaul>},
     {"coverage", "user,access_node,beam,start_ms,end_ms,unit_rate_bps",
      export_windows<export_coverage>},
     {"interference", "user,access_node,beam,first_unit,version,start_epoch,end_epoch",

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/backhaul_room.hpp"
+
+namespace skylease::access_node {
+
+std::int64_t get_floor_bps(Floor floor);
+
+/// The rates of the floors of all beams, by rank, on an access node with a backhaul limit.
+class FloorRates {
+ public:
+  /// Adds the floors of a link if `sign` is 1, and removes them if it is -1.
+  void count_floors(const Rank& rank, Floor held, Floor requested, bool is_guaranteed, int sign);
+
+  /// Returns the rate of all floors: held or requested, whichever is more.
+  std::int64_t get_total_bps() const { return total_bps_; }
+  std::int64_t get_held_bps() const { return held_bps_; }
+  std::int64_t get_first_unit_bps() const { return first_unit_bps_; }
+  /// Negative while a preemption is pending.
+  std::int64_t get_free_bps() const { return capacity_bps - total_bps_; }
+  /// True if the expected budget carries the held floors with `floor` in place of `held`. A floor
+  /// that only the present budget carries would soon be preempted.
+  bool can_keep(Floor held, Floor floor) const;
+  /// True if a floor of `rank` can grow by `rate_bps`.
+  bool can_obtain(const Rank& rank, std::int64_t rate_bps, bool may_preempt) const;
+  /// Returns the users that remain if whole floors are kept, in descending order of rank, while
+  /// they fit `limit_bps`.
+  std::vector<UserId> list_cuts(std::int64_t limit_bps, bool includes_requests) const;
+  BackhaulRoom describe_room() const;
+
+  /// What floors can get, though possibly only after leases of other nodes have expired.
+  std::int64_t capacity_bps = unlimited_bps;
+  /// See `RateBudget::expected_bps`.
+  std::int64_t expected_bps = unlimited_bps;
+
+ private:
+  struct Rates {
+    std::int64_t held_bps = 0;
+    std::int64_t total_bps = 0;
+    bool is_guaranteed = false;  ///< No request preempts it, or any higher rank.
+  };
+
+  std::map<Rank, Rates> rates_by_rank_;
+  std::int64_t first_unit_bps_ = 0;
+  std::int64_t total_bps_ = 0;
+  std::int64_t held_bps_ = 0;
+};
+
+}  // namespace skylease::access_node

@@ -1,0 +1,93 @@
+// The part of `FloorTable` that keeps the floors of all beams within the node's backhaul.
+#include <algorithm>
+
+#include "access_node/floor_table.hpp"
+#include "access_node/rate_budget.hpp"
+
+namespace skylease::access_node {
+
+void FloorTable::set_backhaul(std::int64_t capacity_bps, std::int64_t expected_bps) {
+  if (!rates_) rates_.emplace();
+  rates_->capacity_bps = capacity_bps;
+  rates_->expected_bps = expected_bps;
+}
+
+bool FloorTable::has_backhaul_for(const Rank& rank, const Entry& entry, Floor floor,
+                                  bool may_preempt) const {
+  const std::int64_t own_bps = std::max(get_floor_bps(entry.held), get_floor_bps(entry.requested));
+  return !rates_ || rates_->can_obtain(rank, get_floor_bps(floor) - own_bps, may_preempt);
+}
+
+std::optional<Epoch> FloorTable::find_backhaul_preemption_epoch() const {
+  std::optional<Epoch> first_epoch;
+  for (const UserId user : requesting_users_) {
+    const std::optional<Epoch> epoch = entries_.at(user).preemption_epoch;
+    if (epoch) first_epoch = std::min(*epoch, first_epoch.value_or(*epoch));
+  }
+  return first_epoch;
+}
+
+void FloorTable::drop_requests_beyond_backhaul(std::vector<ClaimResult>& notices) {
+  const auto drop_request = [&](UserId user) {
+    const Entry entry = get_entry(user);
+    if (get_floor_bps(entry.requested) <= get_floor_bps(entry.held) ||
+        (entry.rank.kind == FloorKind::first_unit && entry.preemption_epoch)) {
+      return false;
+    }
+    write_entry(user, {entry.rank, entry.held});
+    notices.push_back({user, ClaimOutcome::full});
+    return true;
+  };
+  while (std::ranges::count_if(rates_->list_cuts(rates_->capacity_bps, true), drop_request) > 0) {
+  }
+  if (rates_->get_free_bps() >= 0 || find_backhaul_preemption_epoch()) return;
+  for (const UserId user : std::set(requesting_users_)) drop_request(user);
+}
+
+std::vector<ClaimResult> FloorTable::list_backhaul_preemptions(Epoch epoch,
+                                                               const Placement& placement) const {
+  std::vector<ClaimResult> preemptions;
+  if (rates_->get_free_bps() >= 0) return preemptions;
+  const std::optional<Epoch> first_epoch = find_backhaul_preemption_epoch();
+  if (!first_epoch) return preemptions;
+  for (const UserId user : rates_->list_cuts(rates_->capacity_bps, true)) {
+    const Entry entry = get_entry(user);
+    if (entry.held.is_empty() || entry.rank.kind == FloorKind::first_unit) continue;
+    const Epoch delay_epochs = std::clamp<Epoch>(
+        *first_epoch - epoch, placement.get_preemption_delay(entry.held.beam), UINT8_MAX);
+    preemptions.push_back(
+        {user, ClaimOutcome::preempted, 0, static_cast<std::uint8_t>(delay_epochs)});
+  }
+  return preemptions;
+}
+
+std::vector<ClaimResult> FloorTable::list_backhaul_notices(Epoch epoch,
+                                                           const Placement& placement) const {
+  std::vector<ClaimResult> notices = list_backhaul_preemptions(epoch, placement);
+  for (const UserId user : rates_->list_cuts(rates_->expected_bps, false))
+    notices.push_back({user, ClaimOutcome::preempted, 0, budget_notice_epochs});
+  return notices;
+}
+
+void FloorTable::end_held_floor(UserId user) {
+  Entry entry = get_entry(user);
+  entry.held = {};
+  write_entry(user, entry);
+}
+
+std::vector<UserId> FloorTable::preempt_for_backhaul(Epoch epoch, const Placement& placement) {
+  std::vector<UserId> users;
+  for (const ClaimResult& preemption : list_backhaul_preemptions(epoch, placement)) {
+    if (preemption.delay_epochs == 0) users.push_back(preemption.user);
+  }
+  for (const UserId user : users) end_held_floor(user);
+  return users;
+}
+
+std::vector<UserId> FloorTable::cut_floors_to_rate(std::int64_t rate_bps) {
+  std::vector<UserId> users = rates_->list_cuts(rate_bps, false);
+  for (const UserId user : users) end_held_floor(user);
+  return users;
+}
+
+}  // namespace skylease::access_node

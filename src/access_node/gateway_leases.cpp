@@ -1,0 +1,397 @@
+#include "access_node/gateway_leases.hpp"
+
+#include <cmath>
+
+#include "access_node/lease_splitter.hpp"
+#include "radio/link_budget.hpp"
+#include "topology/avoidance.hpp"
+#include "topology/backhaul.hpp"
+#include "topology/relay_paths.hpp"
+
+namespace skylease::access_node {
+namespace {
+
+/// A gateway is suspected once the requests of this many whole epochs had no answer.
+constexpr int suspicion_round_count = 2;
+/// A lease must outlast the loss of several requests in a row, so one loss adds copies.
+constexpr int lossy_copy_count = 4;
+constexpr Duration min_request_interval = 10ms;
+/// A lease can reach this far beyond the last map: the clocks of both ends can be wrong.
+constexpr Epoch horizon_epochs = gateway_lease_epochs + 5;
+
+constexpr std::size_t preferred_gateway_count = 2;
+/// A node whose gateways are full asks one more after this many epochs.
+constexpr std::uint64_t probe_interval_rounds = 5;
+/// A node that lacks capacity for floors asks this many more in each epoch.
+constexpr int urgent_probe_count = 3;
+/// A further gateway is used if its level is higher by this factor.
+constexpr double min_level_gain = 1.2;
+constexpr double preferred_portion = 0.5;
+constexpr double initial_portion = 0.1;
+constexpr double min_portion = 0.02;
+/// Per epoch, so that a node returns to its preferred gateways where that costs nothing.
+constexpr double distant_portion_decay = 0.99;
+
+constexpr std::int64_t beam_rate_bps = std::int64_t{get_unit_rate_bps(max_cqi)} * units_per_beam;
+
+}  // namespace
+
+bool GatewayLeases::Contact::is_suspected() const {
+  return silent_round_count > suspicion_round_count;
+}
+
+GatewayLeases::GatewayLeases(const Identity& self, Epoch renewal_epochs)
+    : self_(self),
+      renewal_epochs_(renewal_epochs),
+      is_bent_pipe_(is_bent_pipe(self.network, self.id)),
+      feeder_bps_(static_cast<std::int64_t>(std::min<std::uint64_t>(
+          get_feeder_bps(self.network, self.id).value_or(unlimited_bps), unlimited_bps))) {}
+
+const std::vector<GatewayId>& GatewayLeases::get_reachable_gateways(Epoch epoch) {
+  const Epoch start_epoch = get_interval_start(epoch);
+  const auto [entry, is_new] = reachable_gateways_.try_emplace(start_epoch);
+  if (is_new) {
+    entry->second = is_bent_pipe_
+                        ? list_reachable_gateways(self_.network, self_.id, start_epoch)
+                        : rank_gateways(self_.network, self_.id, get_epoch_start(start_epoch));
+  }
+  return entry->second;
+}
+
+bool GatewayLeases::is_reachable(GatewayId gateway, Epoch epoch) {
+  return !is_bent_pipe_ || std::ranges::binary_search(get_reachable_gateways(epoch), gateway);
+}
+
+std::int64_t GatewayLeases::sum_rates(Epoch epoch, bool extrapolates) {
+  // A bent pipe without a gateway covers no user, so its grants carry nothing.
+  if (!has_gateway_limits(self_.network) || get_reachable_gateways(epoch).empty())
+    return feeder_bps_;
+  std::int64_t sum_bps = 0;
+  for (const auto& [gateway, contact] : contacts_) {
+    const auto next = contact.rates_bps.upper_bound(epoch);
+    if (next == contact.rates_bps.begin() || !is_reachable(gateway, epoch)) continue;
+    const auto [last_epoch, rate_bps] = *std::prev(next);
+    if (last_epoch == epoch || (extrapolates && last_epoch >= epoch_)) sum_bps += rate_bps;
+  }
+  return std::min(sum_bps, feeder_bps_);
+}
+
+RateBudget GatewayLeases::compute_budget(Epoch epoch) {
+  RateBudget budget{.next_bps = unlimited_bps, .expected_bps = unlimited_bps};
+  budget.rates_bps.fill(unlimited_bps);
+  for (Epoch offset = 0; offset < renewal_epochs_; ++offset)
+    budget.rates_bps[offset] = sum_rates(epoch + offset, /*extrapolates=*/false);
+  for (Epoch offset = 1; offset <= renewal_epochs_ + budget_notice_epochs; ++offset) {
+    budget.expected_bps =
+        std::min(budget.expected_bps, sum_rates(epoch + offset, /*extrapolates=*/true));
+    if (offset == renewal_epochs_) budget.next_bps = budget.expected_bps;
+  }
+  budget.is_scarce = budget.get_min_bps() == feeder_bps_ ||
+                     compute_mean_level(list_usable_gateways(epoch)).has_value();
+  return budget;
+}
+
+bool GatewayLeases::lacks_leases(Epoch epoch) {
+  if (!has_gateway_limits(self_.network)) return false;
+  for (const Epoch end_epoch = epoch + renewal_epochs_; epoch < end_epoch; ++epoch) {
+    const auto has_answer = [&](const auto& entry) {
+      return entry.second.rates_bps.contains(epoch) && is_reachable(entry.first, epoch);
+    };
+    if (!get_reachable_gateways(epoch).empty() && std::ranges::none_of(contacts_, has_answer))
+      return true;
+  }
+  return false;
+}
+
+std::int64_t GatewayLeases::get_floor_capacity() const {
+  std::optional<std::int64_t> sum_bps;
+  for (const auto& [gateway, contact] : contacts_) {
+    if (!contact.is_member() || contact.sequence == 0) continue;
+    const bool has_lease =
+        !contact.rates_bps.empty() && contact.rates_bps.rbegin()->first > epoch_ + renewal_epochs_;
+    // A gateway that sets or fails counts while it carries the node's floors.
+    sum_bps = sum_bps.value_or(0) + (has_lease ? contact.floor_capacity_bps : 0);
+  }
+  return std::min(sum_bps.value_or(unlimited_bps), feeder_bps_);
+}
+
+bool GatewayLeases::handle_lease(GatewayId gateway, const wire::CapacityLease& lease) {
+  const auto is_too_high = [](std::uint64_t rate_bps) { return rate_bps > unlimited_bps; };
+  if (lease.rates_bps_size() > gateway_lease_epochs || is_too_high(lease.floor_capacity_bps()) ||
+      std::ranges::any_of(lease.rates_bps(), is_too_high) || !std::isfinite(lease.level_bps()) ||
+      lease.level_bps() < 0) {
+    return false;
+  }
+  const auto entry = contacts_.find(gateway);
+  if (lease.incarnation() != self_.incarnation || entry == contacts_.end()) return true;
+  Contact& contact = entry->second;
+  if (lease.sequence() >= contact.sequence) {
+    if (lease.sequence() > contact.sequence) contact.silent_round_count = 0;
+    contact.sequence = lease.sequence();
+    contact.floor_capacity_bps = static_cast<std::int64_t>(lease.floor_capacity_bps());
+    contact.level_bps = lease.has_level_bps() ? std::optional(lease.level_bps()) : std::nullopt;
+    contact.is_draining = lease.draining();
+  }
+  std::vector<GatewayLeaseRecord> records;
+  for (int index = 0; index < lease.rates_bps_size(); ++index) {
+    if (lease.start_epoch() > epoch_ + horizon_epochs - index) break;
+    const Epoch epoch = lease.start_epoch() + index;
+    if (epoch <= epoch_ || !is_reachable(gateway, epoch)) continue;
+    const std::uint64_t rate_bps = lease.rates_bps(index);
+    std::int64_t& held_bps = contact.rates_bps[epoch];
+    if (static_cast<std::int64_t>(rate_bps) <= held_bps) continue;
+    held_bps = static_cast<std::int64_t>(rate_bps);
+    if (records.empty() || records.back().end_epoch != epoch || records.back().rate_bps != rate_bps)
+      records.push_back({epoch, epoch, rate_bps, self_.id, gateway});
+    ++records.back().end_epoch;
+  }
+  for (const GatewayLeaseRecord& record : records) self_.context.get_history().add_record(record);
+  // Floors that lost a race for this gateway must reach another before it leases their epochs.
+  if (lease.sequence() == contact.sequence &&
+      contact.demand.get_floor_bps() > contact.floor_capacity_bps &&
+      get_floor_capacity() >= demand_.get_floor_bps() && !std::exchange(has_moved_floors_, true)) {
+    send_requests(/*is_round=*/false);
+  }
+  return true;
+}
+
+void GatewayLeases::suspend_renewals() {
+  for (auto& [gateway, contact] : contacts_) contact = {.rates_bps = std::move(contact.rates_bps)};
+  demand_ = {};
+}
+
+std::vector<GatewayId> GatewayLeases::list_usable_gateways(Epoch epoch) {
+  const auto get_penalty = [](const Contact& contact) {
+    return 4 * contact.is_suspected() + 2 * contact.is_draining + (contact.sequence == 0);
+  };
+  std::vector<GatewayId> gateways;
+  int min_penalty = INT_MAX;
+  for (const auto& [gateway, contact] : contacts_) {
+    if (!contact.is_member() || !is_reachable(gateway, epoch)) continue;
+    if (get_penalty(contact) < min_penalty) gateways.clear();
+    min_penalty = std::min(min_penalty, get_penalty(contact));
+    if (get_penalty(contact) == min_penalty) gateways.push_back(gateway);
+  }
+  return gateways;
+}
+
+// A gateway that is not full counts with twice the highest level.
+std::optional<double> GatewayLeases::compute_mean_level(std::span<const GatewayId> gateways) const {
+  std::optional<double> max_level_bps;
+  for (const GatewayId gateway : gateways)
+    max_level_bps = std::max(max_level_bps, contacts_.at(gateway).level_bps);
+  if (!max_level_bps) return std::nullopt;
+  double level_sum = 0;
+  double portion_sum = 0;
+  for (const GatewayId gateway : gateways) {
+    const Contact& contact = contacts_.at(gateway);
+    level_sum += contact.portion * contact.level_bps.value_or(2 * *max_level_bps + 1);
+    portion_sum += contact.portion;
+  }
+  return level_sum / portion_sum;
+}
+
+void GatewayLeases::update_portions(std::span<const GatewayId> gateways) {
+  const std::optional<double> mean_level_bps = compute_mean_level(gateways);
+  double portion_sum = 0;
+  for (const GatewayId gateway : gateways) {
+    Contact& contact = contacts_.at(gateway);
+    contact.portion *= get_portion_factor(contact.level_bps, mean_level_bps);
+    portion_sum += contact.portion;
+  }
+  for (const GatewayId gateway : gateways) contacts_.at(gateway).portion /= portion_sum;
+}
+
+void GatewayLeases::add_member(GatewayId gateway) {
+  Contact& contact = contacts_[gateway];
+  contact.portion =
+      contact.is_member() ? std::max(contact.portion, min_portion) : preferred_portion;
+  contact.is_probe = false;
+}
+
+void GatewayLeases::follow_visibility() {
+  for (auto& [gateway, contact] : contacts_) {
+    if (!is_reachable(gateway, epoch_ + 1) && !is_reachable(gateway, epoch_ + horizon_epochs))
+      contact.portion = 0;
+  }
+  for (const Epoch epoch : {epoch_ + 1, epoch_ + horizon_epochs}) {
+    for (const GatewayId gateway : get_reachable_gateways(epoch)) add_member(gateway);
+  }
+}
+
+GatewayLeases::Shortage GatewayLeases::assess_members(std::span<const GatewayId> preferred,
+                                                      bool has_waiters) {
+  const std::vector<GatewayId> usable = list_usable_gateways(epoch_);
+  // Twice the floors leave room for their standby capacity.
+  Shortage shortage{compute_mean_level(usable), -2 * demand_.get_floor_bps() - demand_.standby_bps -
+                                                    (has_waiters ? beam_rate_bps : 0)};
+  for (const GatewayId gateway : usable)
+    shortage.spare_bps += contacts_.at(gateway).floor_capacity_bps;
+  shortage.has_failure = std::ranges::any_of(preferred, [&](GatewayId gateway) {
+    const Contact& contact = contacts_.at(gateway);
+    return contact.is_suspected() || contact.is_draining || contact.floor_capacity_bps == 0;
+  });
+  const auto is_in_other_zone = [&](GatewayId gateway) {
+    return self_.network.get_gateway(gateway).zone !=
+           self_.network.get_gateway(usable.front()).zone;
+  };
+  shortage.lacks_standby = shortage.has_failure && (contacts_.at(usable.front()).is_suspected() ||
+                                                    std::ranges::none_of(usable, is_in_other_zone));
+  return shortage;
+}
+
+void GatewayLeases::review_contact(Contact& contact, Shortage& shortage) {
+  if (contact.is_probe && contact.sequence > 0) {
+    contact.is_probe = false;
+    const bool has_gain =
+        shortage.level_bps &&
+        (!contact.level_bps || *contact.level_bps > min_level_gain * *shortage.level_bps);
+    if (contact.floor_capacity_bps > 0 && !contact.is_draining &&
+        (has_gain || shortage.spare_bps < 0 || shortage.lacks_standby)) {
+      contact.portion = initial_portion;
+    }
+  } else if (contact.is_suspected()) {
+    // A probe over a slow relay needs longer than a suspicion.
+    contact.is_probe &= contact.silent_round_count <= gateway_lease_epochs;
+    if (contact.rates_bps.empty()) contact.portion = 0;
+  } else if (contact.is_member()) {
+    contact.portion *= distant_portion_decay;
+    if (contact.portion >= min_portion) return;
+    const bool is_needed = shortage.has_failure || shortage.spare_bps < contact.floor_capacity_bps;
+    contact.portion = is_needed ? min_portion : 0;
+    if (!is_needed) shortage.spare_bps -= contact.floor_capacity_bps;
+  }
+}
+
+void GatewayLeases::start_probes(const Shortage& shortage) {
+  const std::vector<GatewayId>& ranking = get_reachable_gateways(epoch_ + 1);
+  int probe_count = shortage.level_bps && round_count_ % probe_interval_rounds == 0;
+  if (shortage.spare_bps < 0 || shortage.lacks_standby) probe_count = urgent_probe_count;
+  for (std::size_t count = 0; probe_count > 0 && count < ranking.size(); ++count) {
+    const GatewayId gateway = ranking[probe_rank_++ % ranking.size()];
+    if (contacts_.try_emplace(gateway, Contact{.is_probe = true}).second) --probe_count;
+  }
+}
+
+void GatewayLeases::update_members(bool has_waiters) {
+  if (is_bent_pipe_) return follow_visibility();
+  const std::span ranking = get_reachable_gateways(epoch_ + 1);
+  const auto preferred = ranking.first(std::min(preferred_gateway_count, ranking.size()));
+  for (const GatewayId gateway : preferred) add_member(gateway);
+  Shortage shortage = assess_members(preferred, has_waiters);
+  for (auto& [gateway, contact] : contacts_) {
+    if (std::ranges::count(preferred, gateway) == 0) review_contact(contact, shortage);
+  }
+  start_probes(shortage);
+}
+
+void GatewayLeases::set_demand(const CapacityDemand& demand) {
+  demand_ = demand;
+  demand_.elastic_bps =
+      std::clamp<std::int64_t>(feeder_bps_ - demand.get_floor_bps(), 0, demand.elastic_bps);
+}
+
+void GatewayLeases::renew_leases(Epoch epoch, const CapacityDemand& demand, bool has_waiters) {
+  if (!has_gateway_limits(self_.network)) return;
+  epoch_ = epoch;
+  set_demand(demand);
+  ++round_count_;
+  has_moved_floors_ = false;
+  std::erase_if(reachable_gateways_, [&](const auto& entry) {
+    return std::abs(entry.first - epoch) > 2 * avoidance_interval_epochs;
+  });
+  for (auto& [gateway, contact] : contacts_) {
+    contact.rates_bps.erase(contact.rates_bps.begin(), contact.rates_bps.lower_bound(epoch));
+    ++contact.silent_round_count;
+  }
+  update_portions(list_usable_gateways(epoch + gateway_lease_epochs));
+  update_members(has_waiters);
+  send_requests(/*is_round=*/true);
+  std::erase_if(contacts_, [](const auto& entry) {
+    const Contact& contact = entry.second;
+    return !contact.is_member() && !contact.is_probe &&
+           std::ranges::all_of(contact.rates_bps,
+                               [](const auto& rate) { return rate.second == 0; });
+  });
+}
+
+void GatewayLeases::request_floors(Epoch epoch, const CapacityDemand& demand) {
+  if (!has_gateway_limits(self_.network) || self_.context.get_time() < next_request_time_) return;
+  const bool is_asleep = round_count_ == 0 || epoch > epoch_ + 1;
+  if (is_asleep) {
+    epoch_ = epoch;
+    update_members(/*has_waiters=*/false);
+  } else if (demand.get_floor_bps() <= demand_.get_floor_bps()) {
+    return;
+  }
+  set_demand(demand);
+  next_request_time_ = self_.context.get_time() + min_request_interval;
+  send_requests(/*is_round=*/false);
+}
+
+void GatewayLeases::add_demands(Epoch epoch, Demands& demands) {
+  const std::vector<GatewayId> gateways = list_usable_gateways(epoch);
+  std::vector<GatewayOffer> offers;
+  for (const GatewayId gateway : gateways) {
+    const Contact& contact = contacts_.at(gateway);
+    const GatewaySite& site = self_.network.get_gateway(gateway);
+    offers.push_back(
+        {site.zone,
+         std::min(contact.floor_capacity_bps,
+                  static_cast<std::int64_t>(site.capacity_bps.value_or(unlimited_bps))),
+         contact.portion});
+  }
+  for (auto gateway = gateways.begin(); CapacityDemand part : split_demand(demand_, offers)) {
+    // A gateway that has not answered yet can be the only one with capacity.
+    if (contacts_.at(*gateway).sequence == 0) {
+      part.first_unit_bps = demand_.first_unit_bps;
+      part.minimum_bps = demand_.minimum_bps;
+    }
+    CapacityDemand& demand = demands[*gateway++];
+    demand = {std::max(demand.first_unit_bps, part.first_unit_bps),
+              std::max(demand.minimum_bps, part.minimum_bps),
+              std::max(demand.standby_bps, part.standby_bps),
+              std::max(demand.elastic_bps, part.elastic_bps), std::max(demand.weight, part.weight)};
+  }
+}
+
+void GatewayLeases::send_requests(bool is_round) {
+  Demands demands;
+  add_demands(epoch_ + 1, demands);
+  if (is_bent_pipe_) add_demands(epoch_ + gateway_lease_epochs + 2, demands);
+  ++sequence_;
+  for (auto& [gateway, contact] : contacts_) {
+    CapacityDemand demand = demands[gateway];
+    // A gateway whose answers are only lost keeps the node's floors, and their precedence.
+    if (contact.is_suspected() && !contact.rates_bps.empty())
+      demand.minimum_bps = std::max(demand.minimum_bps, contact.demand.minimum_bps);
+    const std::int64_t minimum_bps = demand.minimum_bps;
+    demand.minimum_bps = std::max(minimum_bps, std::ranges::max(contact.recent_minimums_bps));
+    if (is_round) contact.recent_minimums_bps = {minimum_bps, contact.recent_minimums_bps[0]};
+    const bool had_floors = std::exchange(contact.demand, demand).get_floor_bps() > 0;
+    if (!contact.is_member() && !(contact.is_probe && is_round) && !had_floors) continue;
+    const bool is_lossy = contact.silent_round_count > 1 && !contact.rates_bps.empty();
+    send_request(gateway, contact, is_lossy ? lossy_copy_count : 1);
+  }
+}
+
+void GatewayLeases::send_request(GatewayId gateway, const Contact& contact, int copy_count) {
+  const Epoch end_epoch = epoch_ + horizon_epochs;
+  const Epoch boundary = std::max(get_interval_start(end_epoch), epoch_ + 1);
+  wire::Message message;
+  wire::CapacityRequest& request = *message.mutable_capacity_request();
+  request.set_incarnation(self_.incarnation);
+  request.set_sequence(sequence_);
+  request.set_start_epoch(is_reachable(gateway, epoch_ + 1) ? epoch_ + 1 : boundary);
+  request.set_end_epoch(is_reachable(gateway, end_epoch) ? end_epoch : boundary);
+  request.set_first_unit_bps(contact.demand.first_unit_bps);
+  request.set_minimum_bps(contact.demand.minimum_bps);
+  request.set_standby_bps(contact.demand.standby_bps);
+  request.set_elastic_bps(contact.demand.elastic_bps);
+  request.set_weight(static_cast<float>(contact.demand.weight));
+  const std::string payload = message.SerializeAsString();
+  for (int index = 0; index < copy_count; ++index)
+    self_.context.send_message({to_address(self_.id), to_address(gateway)}, payload);
+}
+
+}  // namespace skylease::access_node

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "access_node/identity.hpp"
+#include "access_node/rate_budget.hpp"
+#include "protocol/messages.pb.h"
+
+namespace skylease::access_node {
+
+/// Leases capacity from gateways, and derives the budget of each map from the leases and the feeder
+/// link. Leases name epochs, so no clock of this node affects their safety.
+///
+/// A bent pipe uses every gateway that it sees. Any other node uses its two nearest, and asks
+/// further ones in turn while those are full.
+class GatewayLeases {
+ public:
+  /// Grants are renewed for at most `renewal_epochs`.
+  GatewayLeases(const Identity& self, Epoch renewal_epochs);
+
+  /// Called once per epoch while the node is awake. `epoch` is that of the last map. With
+  /// `has_waiters`, the node looks for more capacity for floors.
+  void renew_leases(Epoch epoch, const CapacityDemand& demand, bool has_waiters);
+  /// Asks for floors that the last requests did not include, without waiting for the next epoch.
+  void request_floors(Epoch epoch, const CapacityDemand& demand);
+  /// Returns false if `lease` is malformed.
+  bool handle_lease(GatewayId gateway, const wire::CapacityLease& lease);
+  /// Discards what would be outdated after a sleep. Leases stay until they expire.
+  void suspend_renewals();
+
+  RateBudget compute_budget(Epoch epoch);
+  /// True if no gateway has answered for one of the epochs that the map of `epoch` can renew.
+  bool lacks_leases(Epoch epoch);
+  /// Returns the rate that the node's floors can get, once other leases have expired.
+  std::int64_t get_floor_capacity() const;
+
+ private:
+  struct Contact {
+    /// The leased rate of each recent epoch for which the gateway has answered.
+    boost::container::flat_map<Epoch, std::int64_t> rates_bps;
+    std::uint64_t sequence = 0;  ///< Of the newest lease. 0 before the first.
+    std::int64_t floor_capacity_bps = unlimited_bps;
+    std::optional<double> level_bps;
+    int silent_round_count = 0;
+    bool is_draining = false;
+    bool is_probe = false;  ///< It gets no demand until its first answer shows a gain.
+    double portion = 0;
+    /// The minimums of the last two rounds. Floors leave a gateway only once another has them.
+    std::array<std::int64_t, 2> recent_minimums_bps{};
+    CapacityDemand demand;  ///< As last requested.
+
+    bool is_suspected() const;
+    bool is_member() const { return portion > 0; }
+  };
+
+  /// Why a node with inter-satellite links could use another gateway.
+  struct Shortage {
+    std::optional<double> level_bps;  ///< Absent unless one of its gateways is full.
+    std::int64_t spare_bps = 0;       ///< Negative if they lack capacity for floors.
+    bool has_failure = false;         ///< A preferred gateway is suspected or draining.
+    bool lacks_standby = false;       ///< After a failure, no gateways of two zones answer.
+  };
+
+  using Demands = boost::container::flat_map<GatewayId, CapacityDemand>;
+
+  /// Returns the gateways that can carry traffic in `epoch`, in order of preference.
+  const std::vector<GatewayId>& get_reachable_gateways(Epoch epoch);
+  bool is_reachable(GatewayId gateway, Epoch epoch);
+  /// With `extrapolates`, a gateway's last rate continues beyond its last answer.
+  std::int64_t sum_rates(Epoch epoch, bool extrapolates);
+  /// Returns the members that answer and can carry traffic in `epoch`, or else the best others.
+  std::vector<GatewayId> list_usable_gateways(Epoch epoch);
+  std::optional<double> compute_mean_level(std::span<const GatewayId> gateways) const;
+  void update_portions(std::span<const GatewayId> gateways);
+  void add_member(GatewayId gateway);
+  void update_members(bool has_waiters);
+  void follow_visibility();
+  Shortage assess_members(std::span<const GatewayId> preferred, bool has_waiters);
+  /// Makes an answered probe a member, or lets a member that is not preferred fade out.
+  static void review_contact(Contact& contact, Shortage& shortage);
+  void start_probes(const Shortage& shortage);
+  void add_demands(Epoch epoch, Demands& demands);
+  void set_demand(const CapacityDemand& demand);
+  void send_requests(bool is_round);
+  void send_request(GatewayId gateway, const Contact& contact, int copy_count);
+
+  Identity self_;
+  Epoch renewal_epochs_;
+  bool is_bent_pipe_;
+  std::int64_t feeder_bps_;
+  std::map<Epoch, std::vector<GatewayId>> reachable_gateways_;  ///< By the start of the interval.
+  std::map<GatewayId, Contact> contacts_;
+  Epoch epoch_ = 0;
+  CapacityDemand demand_;
+  std::uint64_t sequence_ = 0;
+  std::uint64_t round_count_ = 0;
+  bool has_moved_floors_ = false;  ///< In this epoch, after an answer.
+  std::size_t probe_rank_ = 0;
+  Time next_request_time_ = Time::min();
+};
+
+}  // namespace skylease::access_node

@@ -1,0 +1,31 @@
+// Divides the demand of an access node among its gateways.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "core/identifiers.hpp"
+#include "protocol/capacity_lease.hpp"
+
+namespace skylease::access_node {
+
+/// What a node knows about a gateway that it uses.
+struct GatewayOffer {
+  ZoneId zone{};
+  std::int64_t floor_capacity_bps = 0;
+  double elastic_portion = 1;  ///< Relative to the other gateways.
+};
+
+/// Returns one demand for each of `offers`. Floors go in proportion to the capacity for them. The
+/// others have standby capacity for the floors of any one zone or, with one zone, of any one
+/// gateway.
+std::vector<CapacityDemand> split_demand(const CapacityDemand& demand,
+                                         std::span<const GatewayOffer> offers);
+
+/// Returns the factor by which the portion of a gateway with `level_bps` changes in one epoch, so
+/// that the levels of a node's gateways meet. An absent level is that of a gateway that is not
+/// full.
+double get_portion_factor(std::optional<double> level_bps, std::optional<double> mean_level_bps);
+
+}  // namespace skylease::access_node

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "protocol/capacity_lease.hpp"
+
+namespace skylease::access_node {
+
+/// The highest value of the tunables `min_rate_grant_epochs` and `best_effort_grant_epochs`.
+inline constexpr std::size_t max_renewal_epoch_count = 5;
+
+/// What the feeder link and the gateway leases of an access node carry, as of one map.
+struct RateBudget {
+  /// The limit of all grants in the epoch of the map, and in the further ones that it can renew.
+  std::array<std::int64_t, max_renewal_epoch_count> rates_bps{};
+  /// The expected `get_min_bps()` of the next map.
+  std::int64_t next_bps = 0;
+  /// The lowest expected `get_min_bps()` of the next maps. Floors beyond it get a notice.
+  std::int64_t expected_bps = 0;
+  /// The feeder link or a full gateway sets the limit. Otherwise it soon follows the demand.
+  bool is_scarce = false;
+
+  std::int64_t get_min_bps() const { return std::ranges::min(rates_bps); }
+};
+
+/// A notice of a falling budget leaves its floor this many maps.
+inline constexpr Epoch budget_notice_epochs = 2;
+
+}  // namespace skylease::access_node

@@ -1,0 +1,197 @@
+#include "gateway/capacity_pool.hpp"
+
+#include <algorithm>
+#include <vector>
+
+namespace skylease::gateway {
+namespace {
+
+/// A silent node keeps its precedence for this long, which outlasts lost requests.
+constexpr Epoch demand_lifetime_epochs = 5;
+/// Only floors get the last epochs of a lease. A node can therefore turn a share into a floor at
+/// once: its request arrives before other nodes get the epochs that the share does not cover.
+constexpr Epoch share_lease_epochs = gateway_lease_epochs - 2;
+/// The headroom includes this fraction of the capacity, for first units.
+constexpr std::int64_t first_unit_headroom_divisor = 100;
+constexpr float max_weight = 1e12F;
+
+void shift_rates(auto& rates_bps, Epoch epoch_count) {
+  const auto count = std::min<Epoch>(epoch_count, std::ssize(rates_bps));
+  std::fill(std::shift_left(rates_bps.begin(), rates_bps.end(), count), rates_bps.end(), 0);
+}
+
+/// Returns the rate per weight at which `demands` take `rate_bps`, or nothing if they take less.
+std::optional<double> find_level(std::vector<const CapacityDemand*> demands, double rate_bps) {
+  const auto get_saturation = [](const CapacityDemand* demand) {
+    return static_cast<double>(demand->elastic_bps) / demand->weight;
+  };
+  std::erase_if(demands, [](const CapacityDemand* demand) { return demand->weight == 0; });
+  std::ranges::stable_sort(demands, {}, get_saturation);
+  double weight_sum = 0;
+  for (const CapacityDemand* demand : demands) weight_sum += demand->weight;
+  for (const CapacityDemand* demand : demands) {
+    const double level_bps = std::max(rate_bps, 0.0) / std::max(weight_sum, demand->weight);
+    if (level_bps < get_saturation(demand)) return level_bps;
+    rate_bps -= static_cast<double>(demand->elastic_bps);
+    weight_sum -= demand->weight;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool is_valid_request(const wire::CapacityRequest& request) {
+  return std::max({request.first_unit_bps(), request.minimum_bps(), request.standby_bps(),
+                   request.elastic_bps()}) <= unlimited_bps / 100 &&
+         request.weight() >= 0 && request.weight() <= max_weight;
+}
+
+CapacityPool::CapacityPool(std::optional<std::uint64_t> capacity_bps)
+    : capacity_bps_(static_cast<std::int64_t>(
+          std::min<std::uint64_t>(capacity_bps.value_or(unlimited_bps), unlimited_bps))) {}
+
+void CapacityPool::restart_leases(Epoch first_epoch) {
+  // After a step back, the leased epochs are still to come.
+  first_epoch_ = std::max(first_epoch_, first_epoch);
+  if (epoch_ && capacity_bps_ != unlimited_bps)
+    first_epoch_ = std::max(
+        first_epoch_, std::min(*epoch_ + gateway_lease_epochs, first_epoch + gateway_lease_epochs));
+  epoch_.reset();
+  lessees_.clear();
+}
+
+std::optional<wire::CapacityLease> CapacityPool::handle_request(
+    AccessNodeId node, const wire::CapacityRequest& request, Epoch epoch) {
+  if (!epoch_ || epoch > *epoch_) advance_epoch(epoch);
+  Lessee& lessee = lessees_[{node, request.incarnation()}];
+  if (request.sequence() < lessee.sequence) return std::nullopt;
+  lessee.sequence = request.sequence();
+  lessee.request_epoch = *epoch_;
+  lessee.start_epoch = request.start_epoch();
+  lessee.end_epoch = request.end_epoch();
+  lessee.demand = {static_cast<std::int64_t>(request.first_unit_bps()),
+                   static_cast<std::int64_t>(request.minimum_bps()),
+                   static_cast<std::int64_t>(request.standby_bps()),
+                   static_cast<std::int64_t>(request.elastic_bps()), request.weight()};
+  floor_sum_bps_ -= lessee.floor_bps;
+  lessee.floor_bps = std::min(lessee.demand.get_floor_bps(), capacity_bps_ - floor_sum_bps_);
+  floor_sum_bps_ += lessee.floor_bps;
+  raise_rates(lessee, lessee.floor_bps, gateway_lease_epochs);
+  raise_rates(lessee, get_standby_target(lessee), share_lease_epochs);
+  raise_elastic_rates(lessee);
+
+  wire::CapacityLease lease = make_lease(lessee);
+  lease.set_incarnation(request.incarnation());
+  return lease;
+}
+
+void CapacityPool::advance_epoch(Epoch epoch) {
+  const Epoch epoch_count = epoch - std::exchange(epoch_, epoch).value_or(epoch);
+  std::erase_if(lessees_, [&](const auto& entry) {
+    return entry.second.request_epoch + gateway_lease_epochs <= epoch;
+  });
+  planned_sums_bps_ = {};
+  for (auto& [key, lessee] : lessees_) {
+    if (lessee.request_epoch + demand_lifetime_epochs < epoch) lessee.demand = {};
+    shift_rates(lessee.sent_bps, epoch_count);
+    lessee.planned_bps = lessee.sent_bps;
+    std::ranges::transform(planned_sums_bps_, lessee.sent_bps, planned_sums_bps_.begin(),
+                           std::plus{});
+  }
+  allocate_floors();
+  allocate_shares();
+}
+
+// First units precede the minimums that fitted before, and those precede further minimums.
+void CapacityPool::allocate_floors() {
+  std::vector<std::int64_t> previous_bps;
+  previous_bps.reserve(lessees_.size());
+  for (auto& [key, lessee] : lessees_) previous_bps.push_back(std::exchange(lessee.floor_bps, 0));
+  floor_sum_bps_ = 0;
+  const auto raise_floor = [&](Lessee& lessee, std::int64_t floor_bps) {
+    const std::int64_t added_bps =
+        std::clamp<std::int64_t>(floor_bps - lessee.floor_bps, 0, capacity_bps_ - floor_sum_bps_);
+    lessee.floor_bps += added_bps;
+    floor_sum_bps_ += added_bps;
+    raise_rates(lessee, lessee.floor_bps, gateway_lease_epochs);
+  };
+  for (auto& [key, lessee] : lessees_) raise_floor(lessee, lessee.demand.first_unit_bps);
+  for (auto previous = previous_bps.begin(); auto& [key, lessee] : lessees_)
+    raise_floor(lessee, std::min(*previous++, lessee.demand.get_floor_bps()));
+  for (auto& [key, lessee] : lessees_) raise_floor(lessee, lessee.demand.get_floor_bps());
+}
+
+void CapacityPool::allocate_shares() {
+  std::vector<const CapacityDemand*> demands;
+  double standby_bps = 0;
+  std::int64_t max_floor_bps = 0;
+  for (const auto& [key, lessee] : lessees_) {
+    demands.push_back(&lessee.demand);
+    standby_bps += static_cast<double>(lessee.demand.standby_bps);
+    max_floor_bps = std::max(max_floor_bps, lessee.floor_bps);
+  }
+  headroom_bps_ = max_floor_bps + capacity_bps_ / first_unit_headroom_divisor;
+  const auto left_bps = static_cast<double>(capacity_bps_ - floor_sum_bps_);
+  standby_share_ = standby_bps > left_bps ? left_bps / standby_bps : 1;
+  level_bps_ =
+      find_level(std::move(demands), left_bps - standby_bps - static_cast<double>(headroom_bps_));
+  for (auto& [key, lessee] : lessees_)
+    raise_rates(lessee, get_standby_target(lessee), share_lease_epochs);
+  for (auto& [key, lessee] : lessees_) raise_elastic_rates(lessee);
+}
+
+std::int64_t CapacityPool::get_standby_target(const Lessee& lessee) const {
+  return lessee.floor_bps +
+         static_cast<std::int64_t>(static_cast<double>(lessee.demand.standby_bps) * standby_share_);
+}
+
+void CapacityPool::raise_elastic_rates(Lessee& lessee) {
+  auto elastic_bps = static_cast<double>(lessee.demand.elastic_bps);
+  if (level_bps_) elastic_bps = std::min(elastic_bps, *level_bps_ * lessee.demand.weight);
+  raise_rates(lessee, get_standby_target(lessee) + static_cast<std::int64_t>(elastic_bps),
+              share_lease_epochs, headroom_bps_);
+}
+
+void CapacityPool::raise_rates(Lessee& lessee, std::int64_t target_bps, Epoch epoch_count,
+                               std::int64_t kept_bps) {
+  const Epoch end_epoch = std::min(lessee.end_epoch, *epoch_ + epoch_count);
+  for (Epoch epoch = std::max({lessee.start_epoch, first_epoch_, *epoch_}); epoch < end_epoch;
+       ++epoch) {
+    std::int64_t& rate_bps = lessee.planned_bps[epoch - *epoch_];
+    std::int64_t& sum_bps = planned_sums_bps_[epoch - *epoch_];
+    const std::int64_t added_bps =
+        std::min(target_bps - rate_bps, capacity_bps_ - kept_bps - sum_bps);
+    if (added_bps <= 0) continue;
+    rate_bps += added_bps;
+    sum_bps += added_bps;
+  }
+}
+
+wire::CapacityLease CapacityPool::make_lease(Lessee& lessee) {
+  lessee.sent_bps = lessee.planned_bps;
+  wire::CapacityLease lease;
+  lease.set_sequence(lessee.sequence);
+  lease.set_start_epoch(std::max({lessee.start_epoch, first_epoch_, *epoch_}));
+  const Epoch end_epoch = std::min(lessee.end_epoch, *epoch_ + gateway_lease_epochs);
+  const bool is_unlimited = capacity_bps_ == unlimited_bps;
+  for (Epoch epoch = lease.start_epoch(); epoch < end_epoch; ++epoch)
+    lease.add_rates_bps(is_unlimited ? unlimited_bps : lessee.sent_bps[epoch - *epoch_]);
+  // Nodes move floors here only once the leases start as early as they can need them.
+  if (first_epoch_ <= *epoch_ + gateway_lease_epochs / 2)
+    lease.set_floor_capacity_bps(capacity_bps_ - floor_sum_bps_ + lessee.floor_bps);
+  if (level_bps_) lease.set_level_bps(static_cast<float>(*level_bps_));
+  return lease;
+}
+
+void CapacityPool::add_metrics(Epoch epoch, Metrics& metrics) const {
+  if (capacity_bps_ == unlimited_bps) return;
+  const Epoch age_epochs = epoch_ ? std::max<Epoch>(epoch - *epoch_, 0) : gateway_lease_epochs;
+  const bool has_leases = age_epochs < gateway_lease_epochs;
+  metrics["capacity_bps"] = static_cast<double>(capacity_bps_);
+  metrics["leased_bps"] = has_leases ? static_cast<double>(planned_sums_bps_[age_epochs]) : 0;
+  metrics["leased_floor_bps"] = has_leases ? static_cast<double>(floor_sum_bps_) : 0;
+  metrics["lessees"] = has_leases ? static_cast<double>(lessees_.size()) : 0;
+  metrics["full"] = has_leases && level_bps_;
+}
+
+}  // namespace skylease::gateway

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <array>
+#include <limits>
+#include <map>
+#include <optional>
+
+#include "core/node.hpp"
+#include "protocol/capacity_lease.hpp"
+#include "protocol/messages.pb.h"
+
+namespace skylease::gateway {
+
+/// Leases the capacity of one gateway to access nodes, epoch by epoch. It is the only writer of
+/// that capacity: a rate that it has sent for an epoch never falls, and the rates of an epoch fit.
+///
+/// It allocates all leases once per epoch. Between allocations a request takes only unleased
+/// capacity, in constant time.
+class CapacityPool {
+ public:
+  /// An absent `capacity_bps` is unlimited.
+  explicit CapacityPool(std::optional<std::uint64_t> capacity_bps);
+
+  /// Forgets all leases, and leases nothing before `first_epoch`.
+  void restart_leases(Epoch first_epoch);
+  /// Returns nothing for a request that a later one has overtaken. `request` is valid.
+  std::optional<wire::CapacityLease> handle_request(AccessNodeId node,
+                                                    const wire::CapacityRequest& request,
+                                                    Epoch epoch);
+  /// `epoch` is the current one.
+  void add_metrics(Epoch epoch, Metrics& metrics) const;
+
+ private:
+  /// Index 0 is `epoch_`.
+  using Rates = std::array<std::int64_t, gateway_lease_epochs>;
+
+  struct Lessee {
+    std::uint64_t sequence = 0;
+    Epoch request_epoch = 0;
+    Epoch start_epoch = 0;
+    Epoch end_epoch = 0;
+    CapacityDemand demand;
+    std::int64_t floor_bps = 0;  ///< The part of `demand.get_floor_bps()` that fits.
+    Rates sent_bps{};
+    Rates planned_bps{};  ///< At least `sent_bps`.
+  };
+
+  void advance_epoch(Epoch epoch);
+  void allocate_floors();
+  void allocate_shares();
+  std::int64_t get_standby_target(const Lessee& lessee) const;
+  /// Raises the first `epoch_count` rates of `lessee` toward `target_bps`, while `kept_bps` remain
+  /// unleased.
+  void raise_rates(Lessee& lessee, std::int64_t target_bps, Epoch epoch_count,
+                   std::int64_t kept_bps = 0);
+  void raise_elastic_rates(Lessee& lessee);
+  wire::CapacityLease make_lease(Lessee& lessee);
+
+  std::int64_t capacity_bps_;
+  Epoch first_epoch_ = std::numeric_limits<Epoch>::min();
+  std::optional<Epoch> epoch_;
+  /// By access node and incarnation.
+  std::map<std::pair<AccessNodeId, std::uint64_t>, Lessee> lessees_;
+  Rates planned_sums_bps_{};
+  std::int64_t floor_sum_bps_ = 0;
+  /// No elastic rate takes it, so the floors of a failed satellite need not wait for an expiry.
+  std::int64_t headroom_bps_ = 0;
+  double standby_share_ = 1;
+  std::optional<double> level_bps_;
+};
+
+bool is_valid_request(const wire::CapacityRequest& request);
+
+}  // namespace skylease::gateway

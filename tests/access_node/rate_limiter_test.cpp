@@ -1,0 +1,130 @@
+#include <gtest/gtest.h>
+
+#include "access_node/link_table.hpp"
+#include "core/random.hpp"
+#include "radio/link_budget.hpp"
+
+namespace skylease::access_node {
+namespace {
+
+constexpr Cqi test_cqi = 10;
+constexpr std::int64_t unit_bps = get_unit_rate_bps(test_cqi);
+
+class RateLimiterTest : public testing::Test {
+ protected:
+  RateLimiterTest() {
+    links_.enable_rate_limit(tunables_);
+    set_limit(1000 * unit_bps);
+  }
+
+  void set_limit(std::int64_t limit_bps) {
+    RateBudget budget{.next_bps = limit_bps, .expected_bps = limit_bps, .is_scarce = true};
+    budget.rates_bps.fill(limit_bps);
+    links_.set_budget(budget, limit_bps);
+  }
+
+  /// A lower `user` has a higher rank.
+  ClaimOutcome claim_units(int user, Floor floor, int cap_units, bool may_preempt = false) {
+    Claim claim{to_id<UserId>(user), RegionId{},
+                floor.is_empty() ? ClaimKind::share : ClaimKind::minimum};
+    claim.floor = floor;
+    claim.cap_units = cap_units;
+    if (may_preempt) claim.preemption_delay_epochs = 0;
+    return links_.apply_claim(claim, {.kind = FloorKind::confirmed, .user = claim.user}, epoch_);
+  }
+
+  /// Returns the rate of the next epoch if every terminal uses the highest grant that any map has
+  /// announced for it.
+  std::int64_t place_epoch() {
+    std::ranges::copy(links_.take_notices(++epoch_), std::back_inserter(notices_));
+    links_.place_epoch(epoch_, UINT8_MAX);
+    for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
+      for (const Grant& grant : links_.get_placement().list_grants(beam)) {
+        const std::int64_t rate_bps =
+            std::int64_t{get_unit_rate_bps(grant.cqi)} * get_units(to_index(grant.user), beam);
+        for (Epoch epoch = epoch_; epoch < epoch_ + grant.renewal_epochs; ++epoch) {
+          std::int64_t& announced_bps = announced_rates_bps_[epoch][grant.user];
+          announced_bps = std::max(announced_bps, rate_bps);
+        }
+      }
+    }
+    std::int64_t sum_bps = 0;
+    for (const auto& [user, rate_bps] : announced_rates_bps_[epoch_]) sum_bps += rate_bps;
+    return sum_bps;
+  }
+
+  int get_units(std::uint32_t user, BeamIndex beam) const {
+    return links_.get_placement().get_unit_count(to_id<UserId>(user), beam);
+  }
+
+  Tunables tunables_;
+  LinkTable links_{tunables_};
+  Epoch epoch_ = 0;
+  std::vector<ClaimResult> notices_;
+  std::map<Epoch, std::map<UserId, std::int64_t>> announced_rates_bps_;
+};
+
+TEST_F(RateLimiterTest, AnnouncedGrantsNeverExceedTheLimit) {
+  Random random(1);
+  std::int64_t sum_bps = 0;
+  for (int count = 0; count < 3000; ++count) {
+    for (auto claim_count = random.draw_index(4); claim_count > 0; --claim_count) {
+      const auto user = static_cast<int>(random.draw_index(30));
+      Floor floor{static_cast<BeamIndex>(random.draw_index(4))};
+      floor.cqi = 1 + random.draw_index(max_cqi);
+      floor.unit_count = random.draw_bernoulli(0.5) ? random.draw_index(150) : 0;
+      const auto cap_units = static_cast<int>(floor.unit_count + random.draw_index(500));
+      claim_units(user, floor, cap_units, random.draw_bernoulli(0.3));
+    }
+    const std::int64_t rate_bps = place_epoch();
+    ASSERT_LE(rate_bps, 1000 * unit_bps) << "epoch " << epoch_;
+    sum_bps += rate_bps;
+  }
+  EXPECT_GT(sum_bps / 3000, 900 * unit_bps);
+}
+
+TEST_F(RateLimiterTest, FloorsComeFirstAndBeamsMeetAtOneLevel) {
+  claim_units(0, {0, test_cqi, 400}, 400);
+  claim_units(1, {1, test_cqi}, units_per_beam);
+  claim_units(2, {2, test_cqi}, units_per_beam);
+  claim_units(3, {2, test_cqi}, units_per_beam);
+  place_epoch();
+  EXPECT_EQ(get_units(0, 0), 400);
+  for (const int unit_count : {get_units(1, 1), get_units(2, 2), get_units(3, 2)})
+    EXPECT_NEAR(unit_count, 200, 2);
+  std::vector<ForeignLoad> loads;
+  links_.add_backhaul_loads(beams_per_satellite, loads);
+  EXPECT_GE(loads.at(5).floor_units, units_per_beam - 600);
+  EXPECT_NEAR(loads.at(5).elastic_count, units_per_beam / 200.0, 1);
+}
+
+TEST_F(RateLimiterTest, HigherRankPreemptsOnAnotherBeamAfterANotice) {
+  claim_units(1, {0, test_cqi, 500}, 500);
+  claim_units(2, {1, test_cqi, 500}, 500);
+  place_epoch();
+  EXPECT_EQ(claim_units(3, {2, test_cqi, 500}, 500, /*may_preempt=*/true), ClaimOutcome::full);
+  EXPECT_EQ(claim_units(0, {2, test_cqi, 500}, 500), ClaimOutcome::full);
+  EXPECT_EQ(claim_units(0, {2, test_cqi, 500}, 500, /*may_preempt=*/true), ClaimOutcome::granted);
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_LE(place_epoch(), 1000 * unit_bps);
+    EXPECT_EQ(get_units(0, 2) + get_units(2, 1), 500);
+  }
+  EXPECT_EQ(get_units(0, 2), 500);
+  EXPECT_EQ(get_units(1, 0), 500);
+  ASSERT_FALSE(notices_.empty());
+  EXPECT_EQ(notices_.front().user, UserId{2});
+}
+
+TEST_F(RateLimiterTest, LinksTakeTurnsOnTooFewUnits) {
+  set_limit(2 * unit_bps);
+  for (int user = 0; user < 6; ++user) claim_units(user, {0, test_cqi}, 100);
+  std::vector<int> unit_sums(6);
+  for (int count = 0; count < 3; ++count) {
+    place_epoch();
+    for (int user = 0; user < 6; ++user) unit_sums[user] += get_units(user, 0);
+  }
+  EXPECT_EQ(unit_sums, std::vector<int>(6, 1));
+}
+
+}  // namespace
+}  // namespace skylease::access_node

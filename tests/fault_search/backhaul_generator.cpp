@@ -1,0 +1,82 @@
+#include "fault_search/backhaul_generator.hpp"
+
+#include <toml++/toml.h>
+
+#include "fault_search/scenario_writer.hpp"
+
+namespace skylease::fault_search {
+namespace {
+
+constexpr std::uint64_t random_stream = 23;
+/// About 50 units.
+constexpr double min_limit_gbps = 0.002;
+
+class BackhaulGenerator : ScenarioWriter {
+ public:
+  explicit BackhaulGenerator(std::uint64_t seed) : ScenarioWriter(Random(seed, random_stream)) {}
+
+  std::string extend_scenario(const std::string& toml) {
+    const toml::table scenario = toml::parse(toml);
+    sum_rates(*scenario["populations"].as_array());
+    const auto gateway_count = static_cast<double>(scenario["gateways"].as_array()->size());
+    const double limited_share = draw_choice({0.0, 0.7, 1.0, 1.0, 1.0});
+    const double gateway_gbps = draw_limit_gbps() / gateway_count;
+    text_ = toml;
+    add_to_entries("[[gateways]]\n", [&] {
+      if (!random_.draw_bernoulli(limited_share)) return;
+      add_line("capacity_gbps = {:.4f}",
+               std::max(gateway_gbps * draw_log_uniform(0.5, 2), min_limit_gbps));
+    });
+    add_to_entries("[[shells]]\n", [&] { add_string("payload", draw_choice({"a", "a", "b"})); });
+    std::string sections = std::exchange(text_, {});
+    for (const std::string_view name : {"a", "b"}) add_payload(name, limited_share == 0);
+    // Minimizing removes the lines after a fault, so the payloads precede the shells.
+    return sections.insert(sections.find("[[shells]]\n"), text_);
+  }
+
+ private:
+  void sum_rates(const toml::array& populations) {
+    for (const toml::node& node : populations) {
+      const toml::table& population = *node.as_table();
+      const double count = population["count"].value_or(0.0);
+      minimum_gbps_ += count * population["min_rate_share"].value_or(1.0) *
+                       population["min_rate_kbps"].value_or(0.0) / 1e6;
+      demand_gbps_ += count * population["demand_kbps"].value_or(2000.0) / 1e6;
+    }
+  }
+
+  double draw_limit_gbps() {
+    const double low_gbps = std::max(minimum_gbps_ / 2, min_limit_gbps);
+    return draw_log_uniform(low_gbps, std::max(demand_gbps_, 10 * low_gbps));
+  }
+
+  void add_payload(std::string_view name, bool needs_feeder) {
+    add_line("[[payloads]]\nname = \"{}\"", name);
+    add_line("inter_satellite_links = {}", random_.draw_bernoulli(0.6));
+    if (random_.draw_bernoulli(0.4) || needs_feeder)
+      add_line("feeder_gbps = {:.4f}", std::max(draw_limit_gbps() / 2, min_limit_gbps));
+    add_line("");
+  }
+
+  void add_to_entries(std::string_view header, const auto& add_keys) {
+    const std::string previous = std::exchange(text_, {});
+    std::string_view rest = previous;
+    for (std::size_t start = 0; (start = rest.find(header)) != std::string_view::npos;) {
+      text_ += rest.substr(0, start + header.size());
+      rest.remove_prefix(start + header.size());
+      add_keys();
+    }
+    text_ += rest;
+  }
+
+  double minimum_gbps_ = 0;
+  double demand_gbps_ = 0;
+};
+
+}  // namespace
+
+std::string add_backhaul_limits(const std::string& toml, std::uint64_t seed) {
+  return BackhaulGenerator(seed).extend_scenario(toml);
+}
+
+}  // namespace skylease::fault_search
