@@ -1,5 +1,6 @@
 find_package(Boost 1.81 REQUIRED COMPONENTS url)
 find_package(nlohmann_json REQUIRED)
+find_package(OpenSSL REQUIRED)
 find_package(Threads REQUIRED)
 find_package(tomlplusplus REQUIRED)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
@@ -25,7 +26,8 @@ add_library(skylease_http MODULE ${module_sources} worker_pool.cpp)
 # Asio otherwise selects its allocator by the order of includes, which differs between files.
 target_compile_definitions(skylease_http PRIVATE BOOST_ASIO_DISABLE_STD_ALIGNED_ALLOC)
 target_link_libraries(skylease_http PRIVATE skylease_options
-  Boost::url fmt::fmt PkgConfig::prometheus nlohmann_json::nlohmann_json Threads::Threads)
+  Boost::url fmt::fmt OpenSSL::SSL PkgConfig::prometheus nlohmann_json::nlohmann_json
+  Threads::Threads)
 set_target_properties(skylease_http PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 add_dependencies(skylease_api skylease_http)
 install(TARGETS skylease_http LIBRARY DESTINATION lib/skylease)

@@ -18,11 +18,11 @@ namespace fs = std::filesystem;
 /// They only parse changes and format their results.
 constexpr std::size_t terminal_worker_count = 4;
 
-std::string make_url(const std::string& address, std::uint16_t port) {
-  if (address == "0.0.0.0" || address.empty()) return make_url("127.0.0.1", port);
-  if (address == "::") return make_url("::1", port);
+std::string make_authority(const std::string& address, std::uint16_t port) {
+  if (address == "0.0.0.0" || address.empty()) return make_authority("127.0.0.1", port);
+  if (address == "::") return make_authority("::1", port);
   const bool is_ipv6 = address.find(':') != std::string::npos;
-  return fmt::format("http://{}:{}", is_ipv6 ? "[" + address + "]" : address, port);
+  return fmt::format("{}:{}", is_ipv6 ? "[" + address + "]" : address, port);
 }
 
 /// Raises the limit of open files for the connections, and leaves at least half of the free
@@ -80,6 +80,7 @@ class ApiServer {
   void handle_request(HttpRequest request, HttpResponder respond);
   void bind_stream(HttpResponse& response, const std::shared_ptr<Service>& service,
                    const std::string& authorization) const;
+  void enable_tls(const ApiOptions& options);
   void publish_endpoint();
 
   fs::path directory_;
@@ -87,6 +88,7 @@ class ApiServer {
   bool prints_token_;
   bool is_lasting_host_ = false;
   std::string url_;
+  fs::path certificate_path_;
   std::vector<fs::path> created_paths_;
   std::shared_ptr<runtime::ClusterControl> control_;
   std::optional<LauncherStatistics> statistics_;
@@ -108,7 +110,18 @@ ApiServer::ApiServer(const fs::path& output_directory, const ApiOptions& options
                     "privileged, or the address is not local",
                     options.address, options.port));
   }
-  url_ = make_url(options.address, *port);
+  if (!options.tls_certificate_file.empty()) enable_tls(options);
+  url_ =
+      (certificate_path_.empty() ? "http://" : "https://") + make_authority(options.address, *port);
+}
+
+void ApiServer::enable_tls(const ApiOptions& options) try {
+  runtime::read_secret_file(options.tls_key_file, "--tls-key");
+  certificate_path_ = fs::absolute(options.tls_certificate_file);
+  server_->enable_tls({certificate_path_, fs::absolute(options.tls_key_file),
+                       [](const std::string& text) { runtime::print_line("warning: " + text); }});
+} catch (const std::runtime_error& error) {
+  throw InputError(error.what());
 }
 
 ApiServer::~ApiServer() {
@@ -168,6 +181,8 @@ void ApiServer::publish_endpoint() {
       temporary_path,
       serialize_json({{"version", 1},
                       {"url", url_},
+                      {"certificate_file",
+                       certificate_path_.empty() ? Json() : Json(certificate_path_.string())},
                       {"token_file", token_path},
                       {"read_token_file", tokens_.get_path(Access::read_only).string()}}));
   fs::rename(temporary_path, created_paths_.emplace_back(directory_ / "api.json"));

@@ -16,7 +16,9 @@ struct ApiOptions {
   std::string address = "127.0.0.1";
   std::uint16_t port = 0;            ///< 0: the system chooses.
   std::filesystem::path token_file;  ///< Empty: a new token is written to the output directory.
-  std::filesystem::path read_token_file;  ///< Likewise.
+  std::filesystem::path read_token_file;       ///< Likewise.
+  std::filesystem::path tls_certificate_file;  ///< Empty: plain HTTP.
+  std::filesystem::path tls_key_file;
   /// A redirected stream is a log file, which others may be able to read. The default is evaluated
   /// before `up` forks the launcher, whose own standard error is a pipe to the caller.
   bool prints_token = ::isatty(STDERR_FILENO) != 0;
@@ -24,7 +26,7 @@ struct ApiOptions {
 
 /// As `runtime::launch_cluster`, and serves HTTP from time 0 until the cluster stops. Meanwhile
 /// `api.json` in the output directory holds the URL and the paths of the token files. Throws
-/// InputError, before any node starts, for a bad token file or a port that cannot be bound.
+/// InputError, before any node starts, for a bad token or TLS file, or a port that cannot be bound.
 runtime::LaunchResult launch_with_api(const Deployment& deployment, runtime::LaunchOptions launch,
                                       const ApiOptions& options);
 

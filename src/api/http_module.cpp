@@ -11,7 +11,7 @@ namespace {
 const HttpModule& load_module() {
   // The program's RPATH names the directory.
   void* const library = ::dlopen("libskylease_http.so", RTLD_NOW | RTLD_LOCAL);
-  const void* const symbol = library ? ::dlsym(library, "skylease_http_module_3") : nullptr;
+  const void* const symbol = library ? ::dlsym(library, "skylease_http_module_4") : nullptr;
   if (!symbol) {
     throw InputError(
         fmt::format("cannot load the HTTP server: {}; --no-http runs without it", ::dlerror()));

@@ -9,6 +9,7 @@ from typing import Literal
 
 from .batches import NewTerminal, TerminalUpdate, send_batches
 from .models import AdmissionFilter, Json, Status, TerminalState, parse_status, parse_terminal_state
+from .tls import Trust
 from .transport import Token, Transport, add_query
 
 DEFAULT_TIMEOUT_S = 10.0
@@ -125,20 +126,29 @@ class Client:
         url: str | Sequence[str],
         token: Token | Sequence[Token],
         timeout_s: float = DEFAULT_TIMEOUT_S,
+        *,
+        ca_file: str | Path | None = None,
     ) -> None:
         """Fails over between the URLs of several machines, which have one token or one each.
 
-        A token that is a Path is read for each request, and so follows rotations.
+        A token that is a Path is read for each request, and so follows rotations. HTTPS trusts the
+        certificates in the PEM file `ca_file`, or else the system's.
         """
-        self.transport = Transport(url, token, timeout_s)
+        trust = Trust(Path(ca_file) if ca_file else None)
+        self.transport = Transport(url, token, timeout_s, [trust])
 
     @classmethod
     def from_directory(cls, directory: str | Path, *other_directories: str | Path) -> "Client":
-        """Reads the URL and token from the output or state directory of each running machine."""
+        """Reads the URL, token and certificate from the directory of each running machine."""
         paths = [Path(each, "api.json") for each in (directory, *other_directories)]
         endpoints = [json.loads(path.read_bytes()) for path in paths]
         tokens = [Path(endpoint["token_file"]) for endpoint in endpoints]
-        return cls([endpoint["url"] for endpoint in endpoints], tokens)
+        urls = [endpoint["url"] for endpoint in endpoints]
+        certificates = [endpoint.get("certificate_file") for endpoint in endpoints]
+        trusts = [Trust(Path(path), is_pinned=True) if path else Trust() for path in certificates]
+        client = cls(urls, tokens)
+        client.transport = Transport(urls, tokens, DEFAULT_TIMEOUT_S, trusts)
+        return client
 
     def create_terminal(
         self,

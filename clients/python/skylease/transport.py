@@ -14,6 +14,7 @@ from typing import TypeVar
 from urllib.parse import urlencode, urlsplit
 
 from .models import Json
+from .tls import Trust
 
 # The server accepts 32 streams. The rest is left to other clients.
 MAX_CONCURRENT_WAITS = 28
@@ -79,16 +80,23 @@ def _is_transient(result: Json) -> bool:
 class Server:
     """One machine's API."""
 
-    def __init__(self, url: str, token: Token, timeout_s: float) -> None:
+    def __init__(self, url: str, token: Token, trust: Trust, timeout_s: float) -> None:
         self._url = urlsplit(url.rstrip("/"))
         if self._url.scheme not in ("http", "https"):
             raise ValueError(f"url {url!r}: expected the scheme http or https")
         self._token = token
+        self._trust = trust
         self._timeout_s = timeout_s
 
     def _make_headers(self) -> dict[str, str]:
         token = self._token.read_text().strip() if isinstance(self._token, Path) else self._token
         return {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+
+    def _make_connection(self) -> HTTPConnection:
+        if self._url.scheme == "http":
+            return HTTPConnection(self._url.netloc, timeout=self._timeout_s)
+        context = self._trust.get_context()
+        return HTTPSConnection(self._url.netloc, timeout=self._timeout_s, context=context)
 
     @contextmanager
     def open_response(
@@ -99,8 +107,7 @@ class Server:
         idempotency_key: str | None = None,
         on_connect: Callable[[], None] = lambda: None,
     ) -> Iterator[HTTPResponse]:
-        connection_type = HTTPSConnection if self._url.scheme == "https" else HTTPConnection
-        with closing(connection_type(self._url.netloc, timeout=self._timeout_s)) as connection:
+        with closing(self._make_connection()) as connection:
             text = json.dumps(body, allow_nan=False, ensure_ascii=False)
             payload = None if body is None else text.encode()
             headers = self._make_headers()
@@ -180,13 +187,19 @@ class Transport:
     """
 
     def __init__(
-        self, url: str | Sequence[str], token: Token | Sequence[Token], timeout_s: float
+        self,
+        url: str | Sequence[str],
+        token: Token | Sequence[Token],
+        timeout_s: float,
+        trusts: Sequence[Trust] = (Trust(),),
     ) -> None:
         urls = [url] if isinstance(url, str) else url
         tokens = [token] * len(urls) if isinstance(token, str | Path) else token
         if not urls or len(tokens) != len(urls):
             raise ValueError(f"{len(urls)} URLs, {len(tokens)} tokens: expected a token per URL")
-        self._servers = [Server(*pair, timeout_s) for pair in zip(urls, tokens)]
+        self._servers = [
+            Server(*entry, timeout_s) for entry in zip(urls, tokens, itertools.cycle(trusts))
+        ]
         self._server_index = 0
         self._timeout_s = timeout_s
         self._wait_permits = threading.Semaphore(MAX_CONCURRENT_WAITS)

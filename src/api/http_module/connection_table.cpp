@@ -22,15 +22,15 @@ bool ConnectionTable::add_connection(const std::shared_ptr<Connection>& connecti
 }
 
 void ConnectionTable::close_connection(Connection& connection) {
-  if (!connection.stream.is_open()) return;
+  if (!connection.socket.is_open()) return;
   boost::system::error_code ignored;
-  connection.stream.close(ignored);
+  connection.socket.close(ignored);
   reserved_bytes_ -= connection.reserved_bytes;
   connections_.erase(connection.position);
 }
 
 bool ConnectionTable::reserve_bytes(Connection& connection, std::size_t byte_count) {
-  if (!connection.stream.is_open()) return false;
+  if (!connection.socket.is_open()) return false;
   reserved_bytes_ += byte_count - std::exchange(connection.reserved_bytes, byte_count);
   return byte_count == 0 || evict_connections(connection, 1, [this] {
            return reserved_bytes_ <= limits_.total_body_bytes;
@@ -38,7 +38,7 @@ bool ConnectionTable::reserve_bytes(Connection& connection, std::size_t byte_cou
 }
 
 void ConnectionTable::set_timeout(Connection& connection, Duration timeout) {
-  if (!connection.stream.is_open()) return;
+  if (!connection.socket.is_open()) return;
   connection.deadline = Connection::Clock::now() + timeout;
   connections_.splice(connections_.end(), connections_, connection.position);
 }
@@ -48,7 +48,7 @@ void ConnectionTable::cancel_expired_operations() {
   for (const auto& connection : connections_) {
     boost::system::error_code ignored;
     if (connection->deadline <= now || (is_stopping_ && connection->is_reading))
-      connection->stream.cancel(ignored);
+      connection->socket.cancel(ignored);
   }
 }
 

@@ -11,10 +11,8 @@ namespace skylease::api {
 
 struct Connection {
   using Clock = std::chrono::steady_clock;
-  /// TLS needs another type here, a handshake and another shutdown in session.cpp.
-  using Stream = boost::asio::ip::tcp::socket;
 
-  Stream stream;
+  boost::asio::ip::tcp::socket socket;
   /// Pending reads and writes fail with `operation_aborted` from then on.
   Clock::time_point deadline = Clock::time_point::max();
   bool is_reading = true;

@@ -10,5 +10,5 @@ std::string serialize_metrics(const std::vector<prometheus::MetricFamily>& famil
 
 }  // namespace
 
-const skylease::api::HttpModule skylease_http_module_3 = {skylease::api::make_server,
+const skylease::api::HttpModule skylease_http_module_4 = {skylease::api::make_server,
                                                           serialize_metrics};

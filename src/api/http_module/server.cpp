@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "api/http_module/session.hpp"
+#include "api/http_module/tls_context.hpp"
 
 namespace skylease::api {
 namespace {
@@ -28,6 +29,7 @@ class AsyncServer final : public HttpServer {
   ~AsyncServer() override;
 
   std::optional<std::uint16_t> bind_port(const std::string& address, std::uint16_t port) override;
+  void enable_tls(TlsFiles files) override { tls_.emplace(std::move(files)); }
   void start_serving(HttpHandler handler, const HttpLimits& limits) override;
 
  private:
@@ -35,6 +37,7 @@ class AsyncServer final : public HttpServer {
   void accept_connection();
   void scan_timeouts();
 
+  std::optional<TlsContext> tls_;
   asio::io_context io_{1};
   tcp::acceptor acceptor_{io_};
   asio::steady_timer accept_timer_{io_};
@@ -99,7 +102,7 @@ void AsyncServer::accept_connection() {
       return accept_timer_.async_wait([this](error_code) { accept_connection(); });
     }
     socket.set_option(tcp::no_delay(true), error);
-    start_session(*context_, std::move(socket));
+    start_session(*context_, std::move(socket), tls_ ? tls_->get_context() : nullptr);
     accept_connection();
   });
 }

@@ -13,6 +13,7 @@
 #include <future>
 
 #include "api/http_module/request_target.hpp"
+#include "api/http_module/session_stream.hpp"
 
 namespace skylease::api {
 namespace {
@@ -71,8 +72,11 @@ HttpRequest convert_request(http::request<http::string_body>& message) {
 
 class Session : public std::enable_shared_from_this<Session> {
  public:
-  Session(SessionContext& context, asio::ip::tcp::socket socket)
-      : context_(context), connection_(std::make_shared<Connection>(std::move(socket))) {}
+  Session(SessionContext& context, asio::ip::tcp::socket socket,
+          std::shared_ptr<asio::ssl::context> tls_context)
+      : context_(context),
+        connection_(std::make_shared<Connection>(std::move(socket))),
+        stream_(connection_->socket, std::move(tls_context)) {}
 
   void start_serving() {
     is_over_limit_ = !table_.add_connection(connection_);
@@ -85,6 +89,8 @@ class Session : public std::enable_shared_from_this<Session> {
 
  private:
   awaitable<void> serve_requests() {
+    table_.set_timeout(*connection_, limits_.transfer_timeout);
+    co_await stream_.accept_handshake();
     do {
       if (buffer_.size() == 0) {
         table_.set_timeout(*connection_, limits_.idle_timeout);
@@ -100,8 +106,8 @@ class Session : public std::enable_shared_from_this<Session> {
       connection_->is_reading = true;
     } while (keeps_alive_ && !table_.is_stopping());
     // Closing a socket with unread input resets it, and the client can then miss the response.
-    stream_.shutdown(asio::socket_base::shutdown_send);
     table_.set_timeout(*connection_, limits_.transfer_timeout);
+    co_await stream_.end_output();
     if (!table_.is_stopping()) co_await discard_input();
   }
 
@@ -114,7 +120,8 @@ class Session : public std::enable_shared_from_this<Session> {
       co_return make_error_response(error.get_status(), error.what());
     }
     // Nobody would learn the result of a request whose connection was evicted.
-    if (!stream_.is_open()) throw boost::system::system_error(asio::error::connection_aborted);
+    if (!connection_->socket.is_open())
+      throw boost::system::system_error(asio::error::connection_aborted);
     connection_->is_reading = false;
     const auto completion = make_completion<HttpResponse>();
     context_.handler(std::move(*request), make_callback(completion));
@@ -285,7 +292,7 @@ class Session : public std::enable_shared_from_this<Session> {
   ConnectionTable& table_ = context_.connections;
   const HttpLimits& limits_ = table_.get_limits();
   std::shared_ptr<Connection> connection_;
-  Connection::Stream& stream_ = connection_->stream;
+  SessionStream stream_;
   boost::beast::flat_buffer buffer_{2 * max_header_bytes};
   bool is_over_limit_ = false;
   // These describe the current request.
@@ -296,8 +303,9 @@ class Session : public std::enable_shared_from_this<Session> {
 
 }  // namespace
 
-void start_session(SessionContext& context, asio::ip::tcp::socket socket) {
-  std::make_shared<Session>(context, std::move(socket))->start_serving();
+void start_session(SessionContext& context, asio::ip::tcp::socket socket,
+                   std::shared_ptr<asio::ssl::context> tls_context) {
+  std::make_shared<Session>(context, std::move(socket), std::move(tls_context))->start_serving();
 }
 
 }  // namespace skylease::api

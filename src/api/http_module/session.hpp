@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/asio/ssl/context.hpp>
 #include <mutex>
 
 #include "api/http_module/connection_table.hpp"
@@ -23,7 +24,9 @@ struct SessionContext {
   WorkerPool stream_workers{2 * max_stream_count};
 };
 
-/// Serves the requests of a new connection in order, on the executor of `socket`.
-void start_session(SessionContext& context, boost::asio::ip::tcp::socket socket);
+/// Serves the requests of a new connection in order, on the executor of `socket`. Without
+/// `tls_context`, they are plain HTTP.
+void start_session(SessionContext& context, boost::asio::ip::tcp::socket socket,
+                   std::shared_ptr<boost::asio::ssl::context> tls_context);
 
 }  // namespace skylease::api
