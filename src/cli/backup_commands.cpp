@@ -11,15 +11,26 @@ namespace {
 
 struct BackupArguments : OperatorOptions {
   std::filesystem::path backup_directory;
-  std::optional<std::string> host_name;
-  std::optional<std::string> new_host_name;
+  operations::RestoreTarget target;
 
   void print_summary(const char* outcome, const operations::BackupSummary& summary) const {
-    print_result({{"time", summary.time},
-                  {"file_count", summary.file_count},
-                  {"byte_count", summary.byte_count}},
-                 fmt::format("{} the state of {}: {} files, {} bytes\n", outcome, summary.time,
-                             summary.file_count, summary.byte_count));
+    nlohmann::ordered_json result = {{"time", summary.time},
+                                     {"file_count", summary.file_count},
+                                     {"byte_count", summary.byte_count}};
+    std::string text = fmt::format("{} the state of {}: {} files, {} bytes\n", outcome,
+                                   summary.time, summary.file_count, summary.byte_count);
+    if (!summary.hosts.empty()) {
+      result.update({{"hosts", summary.hosts}, {"omitted_hosts", summary.omitted_hosts}});
+      text += fmt::format("hosts: {}\n", fmt::join(summary.hosts, ", "));
+    }
+    for (const auto& [name, reason] : summary.omitted_hosts)
+      fmt::print(stderr, "warning: the backup lacks host {}: {}\n", name, reason);
+    print_result(result, text);
+    if (summary.lost_majority) {
+      throw std::runtime_error(
+          *summary.lost_majority +
+          ". It can lack confirmed changes, and needs `recover` after `restore`");
+    }
   }
 };
 
@@ -28,7 +39,7 @@ struct BackupArguments : OperatorOptions {
 void add_backup_commands(CLI::App& app) {
   const auto arguments = std::make_shared<BackupArguments>();
   CLI::App& backup = add_operator_command(
-      app, "backup", "Copy the admissions, network and keys of a running or stopped cluster",
+      app, "backup", "Copy the customers, admissions, network and keys of all machines",
       *arguments);
   backup.add_option("--output", arguments->backup_directory, "A new or empty directory")
       ->type_name("DIR")
@@ -45,16 +56,22 @@ void add_backup_commands(CLI::App& app) {
       app, "restore", "Create a state directory from a backup; `up` then resumes it", *arguments);
   restore.add_option("backup", arguments->backup_directory, "The directory that `backup` wrote")
       ->required();
-  restore
-      .add_option(
-          "--replace-host", arguments->host_name,
-          "Prepare this machine of a running cluster, with empty disks, from any machine's backup")
-      ->type_name("NAME");
-  restore
-      .add_option("--new-host", arguments->new_host_name,
+  using Kind = operations::RestoreTarget::Kind;
+  const auto add_host_option = [&](const char* name, Kind kind, const char* description) {
+    const auto set_target = [arguments, kind](const std::string& host_name) {
+      arguments->target = {kind, host_name};
+    };
+    return restore.add_option_function<std::string>(name, set_target, description)
+        ->type_name("NAME");
+  };
+  add_host_option("--host", Kind::stored_host,
+                  "The machine to restore; by default, the one that wrote the backup");
+  add_host_option("--replace-host", Kind::replaced_host,
+                  "Prepare this machine of a running cluster, with empty disks")
+      ->excludes("--host");
+  add_host_option("--new-host", Kind::new_host,
                   "The same for a machine that will join with `up --join`")
-      ->type_name("NAME")
-      ->excludes("--replace-host");
+      ->excludes("--host", "--replace-host");
   restore.footer("Example:\n  skylease restore backups/monday --state state");
   restore.callback([arguments] {
     // The restored files are private, so only their owner can start the cluster.
@@ -63,10 +80,8 @@ void add_backup_commands(CLI::App& app) {
                                           ? arguments->state_directory
                                           : arguments->backup_directory);
     arguments->print_summary(
-        "restored", operations::restore_backup(
-                        arguments->backup_directory, arguments->state_directory,
-                        arguments->host_name ? arguments->host_name : arguments->new_host_name,
-                        arguments->new_host_name.has_value()));
+        "restored", operations::restore_backup(arguments->backup_directory,
+                                               arguments->state_directory, arguments->target));
   });
 }
 

@@ -2,14 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "core/errors.hpp"
-#include "deployment/nodes.hpp"
 #include "history/file_io.hpp"
 #include "history/segments.hpp"
-#include "operations/unreadable_replicas.hpp"
-#include "runtime/directories/data_directory.hpp"
+#include "operations/backup_majorities.hpp"
+#include "operations/backup_sources.hpp"
 #include "runtime/directories/state_directory.hpp"
 #include "scenario/utc_time.hpp"
 
@@ -19,45 +19,19 @@ namespace {
 namespace fs = std::filesystem;
 using runtime::ClusterDirectory;
 
-constexpr int backup_version = 1;
+/// Version 2 has the files of other machines. A backup without them keeps version 1, so that an
+/// earlier program can restore the state before an upgrade.
+constexpr int backup_version = 2;
 
 struct Manifest {
-  int format_version = backup_version;
+  int format_version = 1;
   std::string time;
   std::map<std::string, std::string> digests;  ///< By relative path.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, format_version, time, digests)
 
-/// A removed replica never starts again, and its disk can have failed.
-std::set<fs::path> list_removed_directories(const ClusterDirectory& state) {
-  const Scenario scenario = deserialize_scenario(state.read_serialized_scenario());
-  if (scenario.changes.empty()) return {};
-  const Network network = Deployment(scenario).network;
-  std::set<fs::path> paths;
-  for (const NodeAddress node : list_all_nodes(network)) {
-    if (is_replica(node.role) && get_end_epoch(network, node) != Lifetime::unbounded)
-      paths.insert(state.get_data_path(node));
-  }
-  return paths;
-}
-
-/// Access nodes, gateways and API agents store nothing, and a name with a dot is a disk that was
-/// set aside.
-std::vector<fs::path> list_stored_directories(const ClusterDirectory& state,
-                                              const std::set<fs::path>& omitted_paths) {
-  std::vector directories{state.get_root(), state.get_cluster_path()};
-  for (const fs::path& parent : {state.get_cluster_path(), state.get_root() / "data"}) {
-    for (const fs::directory_entry& entry : fs::directory_iterator(parent)) {
-      const std::string name = entry.path().filename();
-      if (!omitted_paths.contains(entry) && entry.is_directory() &&
-          !state.is_derived_entry(entry) && !entry.path().has_extension() &&
-          !name.starts_with("access-node-") && !name.starts_with("gateway-") &&
-          !name.starts_with("api-agent-")) {
-        directories.push_back(entry);
-      }
-    }
-  }
-  return directories;
+bool leaves_directory(const fs::path& name) {
+  return name.is_absolute() || std::ranges::count(name, "..") > 0;
 }
 
 void create_empty_directory(const char* option, const fs::path& path) {
@@ -76,8 +50,9 @@ void create_empty_directory(const char* option, const fs::path& path) {
 void store_file(const fs::path& root, const fs::path& name, std::string_view contents,
                 BackupSummary& summary) {
   const fs::path path = root / name;
-  if (fs::create_directories(path.parent_path()))
-    runtime::sync_path(path.parent_path().parent_path());
+  for (fs::path directory = root; const fs::path& part : name.parent_path()) {
+    if (fs::create_directory(directory /= part)) runtime::sync_path(directory.parent_path());
+  }
   runtime::store_private_file(path, contents);
   ++summary.file_count;
   summary.byte_count += contents.size();
@@ -88,8 +63,8 @@ Manifest read_verified_manifest(const fs::path& backup_directory) {
   Manifest manifest;
   try {
     const auto document = nlohmann::json::parse(history::read_file(path));
-    if (document.at("format_version") != backup_version) {
-      throw InputError(fmt::format("{}: format_version is {}, expected {}", path.string(),
+    if (document.at("format_version") < 1 || document["format_version"] > backup_version) {
+      throw InputError(fmt::format("{}: format_version is {}, expected 1 to {}", path.string(),
                                    document["format_version"].dump(), backup_version));
     }
     manifest = document;
@@ -97,8 +72,7 @@ Manifest read_verified_manifest(const fs::path& backup_directory) {
     throw InputError(fmt::format("{} is damaged: {}", path.string(), error.what()));
   }
   for (const auto& [name, digest] : manifest.digests) {
-    const fs::path relative_path = name;
-    if (relative_path.is_absolute() || std::ranges::count(relative_path, "..") > 0) {
+    if (leaves_directory(name)) {
       throw InputError(fmt::format("{}: {} is outside of the backup", path.string(), name));
     }
     if (runtime::compute_digest(history::read_file(backup_directory / name)) != digest) {
@@ -110,48 +84,70 @@ Manifest read_verified_manifest(const fs::path& backup_directory) {
   return manifest;
 }
 
-void check_host_name(const fs::path& backup_directory, const std::string& host_name) {
-  const Scenario scenario =
-      deserialize_scenario(ClusterDirectory(backup_directory).read_serialized_scenario());
-  if (std::ranges::count(scenario.hosts, host_name, &HostSpec::name) == 0) {
-    throw InputError(
-        fmt::format("--replace-host {}: the cluster of this backup has no such host", host_name));
-  }
+std::vector<HostSpec> read_hosts(const fs::path& directory) {
+  return deserialize_scenario(ClusterDirectory(directory).read_serialized_scenario()).hosts;
 }
 
-/// With `requires_majorities`, throws unless each group can do without its unreadable replicas.
-BackupSummary write_backup(const fs::path& state_directory, const fs::path& backup_directory,
-                           Duration timeout, bool requires_majorities) {
-  const ClusterDirectory state(fs::canonical(state_directory));
-  create_empty_directory("--output", backup_directory);
-  BackupSummary summary{
-      format_utc_time(std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()))};
-  Manifest manifest{.time = summary.time};
-  const auto is_stored = [&](const fs::path& path) {
-    if (path.parent_path() == state.get_root()) return path == state.get_scenario_path();
-    return path.extension() != ".new" && !state.is_derived_entry(path);
-  };
-  std::set<fs::path> omitted_paths = list_removed_directories(state);
-  UnreadableReplicas unreadable = find_unreadable_replicas(state);
-  std::erase_if(unreadable,
-                [&](const auto& entry) { return !omitted_paths.insert(entry.first).second; });
-  runtime::visit_consistent_files([&] { return list_stored_directories(state, omitted_paths); },
-                                  is_stored, timeout,
-                                  [&](const fs::path& path, std::string_view contents) {
-                                    const fs::path name = path.lexically_relative(state.get_root());
-                                    store_file(backup_directory, name, contents, summary);
-                                    manifest.digests[name] = runtime::compute_digest(contents);
-                                  });
-  if (requires_majorities)
-    check_omitted_replicas(state, ClusterDirectory(backup_directory), unreadable);
-  for (const auto& [path, error] : unreadable) {
-    fmt::print(stderr, "warning: omitted {} ({}); the other replicas of its group have its data\n",
-               path.string(), error);
+/// Returns the directory of `manifest` from which `target` gets its files.
+fs::path find_source(const fs::path& backup_directory, const Manifest& manifest,
+                     const RestoreTarget& target) {
+  using Kind = RestoreTarget::Kind;
+  if (!target.host_name) return {};
+  const std::string& name = *target.host_name;
+  const std::string option =
+      fmt::format("--{}host {}", std::array{"", "replace-", "new-"}[to_index(target.kind)], name);
+  const std::string own_name =
+      runtime::read_state(runtime::get_state_path(backup_directory)).host_name();
+  if (own_name.empty())
+    throw InputError(option + ": the cluster of this backup ran without --host");
+  if (target.kind != Kind::new_host &&
+      std::ranges::count(read_hosts(backup_directory), name, &HostSpec::name) == 0)
+    throw InputError(option + ": the cluster of this backup has no such host");
+  if (target.kind != Kind::stored_host || name == own_name) return {};
+  if (!manifest.digests.contains(runtime::get_state_path(get_host_subdirectory(name)))) {
+    throw InputError(fmt::format(
+        "{}: the backup lacks that machine. Restore a backup that has it, or use --replace-host {} "
+        "to start it with empty disks",
+        option, name));
   }
-  // An interrupted backup has no manifest.
+  return get_host_subdirectory(name);
+}
+
+/// Copies the machines concurrently, and adds their files to `summary`.
+Manifest store_snapshots(const std::vector<MachineSnapshot>& machines,
+                         const fs::path& backup_directory, BackupSummary& summary) {
+  Manifest manifest{machines.size() > 1 ? backup_version : 1, summary.time};
+  std::mutex mutex;
+  const auto store_snapshot = [&](const MachineSnapshot& machine) {
+    for (const std::string& file_name : machine.file_names) {
+      const fs::path name = get_host_subdirectory(machine.host_name) / file_name;
+      if (leaves_directory(name))
+        throw std::runtime_error(fmt::format("{} is outside of the backup", name.string()));
+      const std::string contents = machine.read_file(file_name);
+      std::string digest = runtime::compute_digest(contents);
+      const std::lock_guard lock(mutex);
+      store_file(backup_directory, name, contents, summary);
+      manifest.digests[name] = std::move(digest);
+    }
+  };
+  std::vector<std::future<void>> results;
+  results.reserve(machines.size());
+  for (const MachineSnapshot& machine : machines)
+    results.push_back(std::async(std::launch::async, store_snapshot, std::cref(machine)));
+  for (std::future<void>& result : results) result.get();
+  return manifest;
+}
+
+/// An interrupted backup has no manifest.
+void store_manifest(const fs::path& backup_directory, const Manifest& manifest) {
   runtime::store_private_file(backup_directory / runtime::backup_manifest_name,
                               nlohmann::json(manifest).dump(2));
-  return summary;
+}
+
+BackupSummary start_backup(const fs::path& backup_directory) {
+  create_empty_directory("--output", backup_directory);
+  return {
+      format_utc_time(std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()))};
 }
 
 }  // namespace
@@ -161,7 +157,36 @@ BackupSummary create_backup(const fs::path& state_directory, const fs::path& bac
   if (std::error_code error; !fs::exists(runtime::get_state_path(state_directory), error)) {
     throw InputError(fmt::format("--state {} holds no cluster", state_directory.string()));
   }
-  return write_backup(state_directory, backup_directory, timeout, /*requires_majorities=*/true);
+  BackupSummary summary = start_backup(backup_directory);
+  const std::string own_name =
+      runtime::read_state(runtime::get_state_path(state_directory)).host_name();
+  const bool reaches_hosts = !own_name.empty() && runtime::is_launcher_running(state_directory);
+  const ClusterSnapshot cluster =
+      reaches_hosts ? open_cluster_snapshot(state_directory, timeout)
+                    : ClusterSnapshot{{open_local_snapshot(state_directory, timeout)}};
+  const Manifest manifest = store_snapshots(cluster.machines, backup_directory, summary);
+
+  std::map<std::string, std::string> read_errors;
+  for (const MachineSnapshot& machine : cluster.machines) {
+    read_errors.insert(machine.unreadable_replicas.begin(), machine.unreadable_replicas.end());
+    if (!own_name.empty())
+      summary.hosts.push_back(machine.host_name.empty() ? own_name : machine.host_name);
+  }
+  if (const auto problem = find_lost_majority(backup_directory, read_errors, {}))
+    throw std::runtime_error(*problem + "; repair the disk, or `replace` or `move` the replica");
+  for (const auto& [path, error] : read_errors) {
+    fmt::print(stderr, "warning: omitted {} ({}); the other replicas of its group have its data\n",
+               path, error);
+  }
+  summary.omitted_hosts = cluster.host_errors;
+  summary.lost_majority = find_lost_majority(backup_directory, {}, cluster.host_errors);
+  if (!own_name.empty() && !reaches_hosts) {
+    for (const HostSpec& host : read_hosts(backup_directory)) {
+      if (host.name != own_name) summary.omitted_hosts[host.name] = "this machine is stopped";
+    }
+  }
+  store_manifest(backup_directory, manifest);
+  return summary;
 }
 
 fs::path create_upgrade_backup(const fs::path& state_directory) {
@@ -169,7 +194,9 @@ fs::path create_upgrade_backup(const fs::path& state_directory) {
   fs::path path = state_directory / "before-upgrade";
   const fs::path temporary_path = path.string() + ".new";
   fs::remove_all(temporary_path);
-  write_backup(state_directory, temporary_path, timeout, /*requires_majorities=*/false);
+  BackupSummary summary = start_backup(temporary_path);
+  store_manifest(temporary_path, store_snapshots({open_local_snapshot(state_directory, timeout)},
+                                                 temporary_path, summary));
   // The earlier program can have run again since an interrupted upgrade.
   fs::remove_all(path);
   fs::rename(temporary_path, path);
@@ -178,21 +205,18 @@ fs::path create_upgrade_backup(const fs::path& state_directory) {
 }
 
 BackupSummary restore_backup(const fs::path& backup_directory, const fs::path& state_directory,
-                             const std::optional<std::string>& host_name, bool is_new_host) {
+                             const RestoreTarget& target) {
   const Manifest manifest = read_verified_manifest(backup_directory);
   const fs::path state_name = runtime::get_state_path("");
-  wire::ServiceState state = runtime::read_state(backup_directory / state_name);
+  const fs::path source = find_source(backup_directory, manifest, target);
+  const bool has_empty_disks = target.kind != RestoreTarget::Kind::stored_host;
+  wire::ServiceState state = runtime::read_state(backup_directory / source / state_name);
   // A program before version 3 would ignore `is_restored`. A replaced machine gets no upgrade,
   // because the registry can exist already, and its replicas there have then lost their logs.
-  state.set_version(host_name ? runtime::state_version : std::max(state.version(), 3U));
-  state.set_is_restored(!host_name);
-  if (host_name) {
-    if (state.host_name().empty()) {
-      throw InputError(fmt::format("--{}-host {}: the cluster of this backup ran without --host",
-                                   is_new_host ? "new" : "replace", *host_name));
-    }
-    if (!is_new_host) check_host_name(backup_directory, *host_name);
-    state.set_host_name(*host_name);
+  state.set_version(has_empty_disks ? runtime::state_version : std::max(state.version(), 3U));
+  state.set_is_restored(!has_empty_disks);
+  if (has_empty_disks) {
+    state.set_host_name(target.host_name.value());
     state.clear_drained_node_keys();
     state.clear_min_term();  // The logs of this machine are lost, and not restored.
   }
@@ -200,10 +224,13 @@ BackupSummary restore_backup(const fs::path& backup_directory, const fs::path& s
   for (const char* name : {"data", "logs"}) fs::create_directory(state_directory / name);
   fs::create_directory(history::get_segments_path(state_directory));
   BackupSummary summary{manifest.time};
-  for (const auto& [name, digest] : manifest.digests) {
-    const bool belongs_to_host = fs::path(name).parent_path().has_parent_path();
-    if (name == state_name || (host_name && belongs_to_host)) continue;
-    store_file(state_directory, name, history::read_file(backup_directory / name), summary);
+  for (const auto& [stored_name, digest] : manifest.digests) {
+    const fs::path name = fs::path(stored_name).lexically_relative(source);
+    const bool belongs_to_host = name.parent_path().has_parent_path();
+    if (name == state_name || leaves_directory(name) || *name.begin() == "hosts" ||
+        (has_empty_disks && belongs_to_host))
+      continue;
+    store_file(state_directory, name, history::read_file(backup_directory / stored_name), summary);
   }
   // `up` resumes no directory without this file.
   store_file(state_directory, state_name, state.SerializeAsString(), summary);

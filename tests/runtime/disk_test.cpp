@@ -122,9 +122,9 @@ TEST_F(DiskTest, ConsistentFilesIncludeADirectoryThatAppearsMeanwhile) {
     return std::vector<fs::path>(fs::directory_iterator(directory.get_path()), {});
   };
   DiskImage image;
-  visit_consistent_files(
-      list_directories, [](const fs::path&) { return true; }, 60s,
-      [&](const fs::path& path, std::string_view contents) { image[path.filename()] = contents; });
+  for (const auto& [path, file] : open_consistent_files(
+           list_directories, [](const fs::path&) { return true; }, 60s))
+    image[path.filename()] = file.read_bytes();
   EXPECT_EQ(image, (DiskImage{{"layout", "new"}, {"raft.log", "added"}}));
 }
 
@@ -138,9 +138,9 @@ TEST_F(DiskTest, ConsistentFilesOmitADirectoryThatVanishesAfterItIsListed) {
     return paths;
   };
   DiskImage image;
-  visit_consistent_files(
-      list_directories, [](const fs::path&) { return true; }, 60s,
-      [&](const fs::path& path, std::string_view contents) { image[path.filename()] = contents; });
+  for (const auto& [path, file] : open_consistent_files(
+           list_directories, [](const fs::path&) { return true; }, 60s))
+    image[path.filename()] = file.read_bytes();
   EXPECT_EQ(image, (DiskImage{{"raft.log", "kept"}}));
 }
 

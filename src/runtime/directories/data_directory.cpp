@@ -151,10 +151,21 @@ void archive_data_directory(const fs::path& directory, const fs::path& archive) 
 
 // An open inode is not reused and only grows, so two equal listings held at every instant between
 // them.
-void visit_consistent_files(const std::function<std::vector<fs::path>()>& list_directories,
-                            const std::function<bool(const fs::path&)>& is_included,
-                            Duration timeout,
-                            const std::function<void(const fs::path&, std::string_view)>& visit) {
+std::string FrozenFile::read_bytes(std::size_t offset, std::size_t max_count) const {
+  std::string bytes(std::min(max_count, size - std::min(offset, size)), '\0');
+  for (std::size_t count = 0; count < bytes.size();) {
+    const ssize_t result = ::pread(descriptor.get(), bytes.data() + count, bytes.size() - count,
+                                   static_cast<off_t>(offset + count));
+    if (result < 0) throw std::system_error(errno, std::generic_category(), "pread");
+    if (result == 0) throw std::runtime_error("a file was truncated after it was opened");
+    count += result;
+  }
+  return bytes;
+}
+
+std::map<fs::path, FrozenFile> open_consistent_files(
+    const std::function<std::vector<fs::path>()>& list_directories,
+    const std::function<bool(const fs::path&)>& is_included, Duration timeout) {
   const auto list_versions = [&] {
     FileVersions versions;
     for (const fs::path& directory : list_directories()) {
@@ -174,17 +185,16 @@ void visit_consistent_files(const std::function<std::vector<fs::path>()>& list_d
   const auto clock = RunClock::from_current_time(Time::zero());
   do {
     require_open_file_limit(versions.size() + spare_file_count);
-    const auto files = open_versions(versions);
+    auto files = open_versions(versions);
     const FileVersions opened = std::exchange(versions, list_versions());
     if (!files || !std::ranges::equal(opened, versions, has_same_inode) ||
         versions != list_versions())
       continue;
-    for (auto file = files->begin(); const auto& [path, version] : versions) {
-      const std::string contents =
-          history::read_file(fmt::format("/proc/self/fd/{}", file++->get()));
-      visit(path, std::string_view(contents).substr(0, version.size));
-    }
-    return;
+    std::map<fs::path, FrozenFile> frozen_files;
+    for (auto file = files->begin(); const auto& [path, version] : versions)
+      frozen_files.emplace(path,
+                           FrozenFile{std::move(*file++), static_cast<std::size_t>(version.size)});
+    return frozen_files;
   } while (clock.get_time() < timeout);
   throw std::runtime_error(
       fmt::format("timeout after {} s: the nodes write without a pause", to_seconds(timeout)));

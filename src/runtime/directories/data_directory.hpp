@@ -49,12 +49,19 @@ void erase_data_directory(const std::filesystem::path& directory);
 void archive_data_directory(const std::filesystem::path& directory,
                             const std::filesystem::path& archive);
 
-/// Calls `visit(path, contents)` for the files in `list_directories()` that `is_included` accepts,
-/// as they all were at one instant, even while `DiskWriter`s change them. Throws
-/// `std::runtime_error` if it finds no instant without a write within `timeout`.
-void visit_consistent_files(
+/// The contents that a file had when it was opened, although it is appended to or replaced.
+struct FrozenFile {
+  FileDescriptor descriptor;
+  std::size_t size = 0;
+
+  std::string read_bytes(std::size_t offset = 0, std::size_t max_count = SIZE_MAX) const;
+};
+
+/// Returns the files in `list_directories()` that `is_included` accepts, as they all were at one
+/// instant, even while `DiskWriter`s change them. Throws `std::runtime_error` if it finds no
+/// instant without a write within `timeout`.
+std::map<std::filesystem::path, FrozenFile> open_consistent_files(
     const std::function<std::vector<std::filesystem::path>()>& list_directories,
-    const std::function<bool(const std::filesystem::path&)>& is_included, Duration timeout,
-    const std::function<void(const std::filesystem::path&, std::string_view)>& visit);
+    const std::function<bool(const std::filesystem::path&)>& is_included, Duration timeout);
 
 }  // namespace skylease::runtime

@@ -9,6 +9,7 @@
 #include "runtime/service/host_router.hpp"
 #include "runtime/service/layout_exchange.hpp"
 #include "runtime/service/operator_socket.hpp"
+#include "runtime/service/snapshot_server.hpp"
 #include "runtime/system/memory_monitor.hpp"
 
 namespace skylease::runtime {
@@ -194,6 +195,7 @@ class Service : private LauncherBase {
   SegmentStore segments_;
   OperatorSocket socket_;
   HostRouter router_{io_, deployment_, setup_, socket_};
+  SnapshotServer snapshots_{io_, deployment_, directory_.get_root()};
   MemoryMonitor memory_;
   LayoutExchange layout_{io_, clock_, deployment_, supervisor_, host_channel_.get()};
   bool is_stop_requested_ = false;

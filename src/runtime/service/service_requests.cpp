@@ -35,6 +35,7 @@ Json describe_membership(const Network& network, NodeAddress node, Time now) {
 
 void Service::accept_request(const Json& request, const Responder& respond) {
   if (router_.try_route_request(request, respond)) return;
+  if (snapshots_.try_handle_request(request, respond)) return;
   static const std::set<std::string> diskless_commands = {"delete_replaced_disks",
                                                           "describe",
                                                           "drain",

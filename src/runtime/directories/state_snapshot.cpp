@@ -1,0 +1,91 @@
+#include "runtime/directories/state_snapshot.hpp"
+
+#include <fcntl.h>
+
+#include "deployment/deployment.hpp"
+#include "deployment/nodes.hpp"
+
+namespace skylease::runtime {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// A removed replica never starts again, and its disk can have failed.
+std::set<fs::path> list_removed_directories(const ClusterDirectory& state) {
+  const Scenario scenario = deserialize_scenario(state.read_serialized_scenario());
+  if (scenario.changes.empty()) return {};
+  const Network network = Deployment(scenario).network;
+  std::set<fs::path> paths;
+  for (const NodeAddress node : list_all_nodes(network)) {
+    if (is_replica(node.role) && get_end_epoch(network, node) != Lifetime::unbounded)
+      paths.insert(state.get_data_path(node));
+  }
+  return paths;
+}
+
+/// Access nodes, gateways and API agents store nothing, and a name with a dot is a disk that was
+/// set aside.
+std::vector<fs::path> list_stored_directories(const ClusterDirectory& state,
+                                              const std::set<fs::path>& omitted_paths) {
+  std::vector directories{state.get_root(), state.get_cluster_path()};
+  for (const fs::path& parent : {state.get_cluster_path(), state.get_root() / "data"}) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(parent)) {
+      const std::string name = entry.path().filename();
+      if (!omitted_paths.contains(entry) && entry.is_directory() &&
+          !state.is_derived_entry(entry) && !entry.path().has_extension() &&
+          !name.starts_with("access-node-") && !name.starts_with("gateway-") &&
+          !name.starts_with("api-agent-")) {
+        directories.push_back(entry);
+      }
+    }
+  }
+  return directories;
+}
+
+/// A running replica can replace or remove a file at any time.
+std::error_code find_read_error(const fs::path& path) try {
+  if (fs::is_directory(path)) {
+    for (const fs::path& entry : fs::directory_iterator(path)) {
+      if (entry.filename() == temporary_file_name || entry.filename() == "lost+found" ||
+          is_replaced_file(entry))
+        continue;
+      if (const std::error_code error = find_read_error(entry)) return error;
+    }
+  } else if (fs::is_regular_file(path)) {
+    const FileDescriptor file = open_file(path, O_RDONLY);
+    std::string buffer(1 << 16, '\0');
+    while (check_system_call(::read(file.get(), buffer.data(), buffer.size()), "read") > 0) {
+    }
+  }
+  return {};
+} catch (const std::system_error& error) {
+  return error.code() == std::errc::no_such_file_or_directory ? std::error_code() : error.code();
+}
+
+}  // namespace
+
+StateSnapshot open_state_snapshot(const fs::path& state_directory, Duration timeout) {
+  const ClusterDirectory state(fs::canonical(state_directory));
+  StateSnapshot snapshot;
+  std::set<fs::path> omitted_paths = list_removed_directories(state);
+  for (const fs::path& path : fs::directory_iterator(state.get_root() / "data")) {
+    const std::string name = path.filename();
+    if (!(name.starts_with("controller-") || name.starts_with("registry-")) ||
+        path.has_extension() || omitted_paths.contains(path))
+      continue;
+    if (const std::error_code error = find_read_error(path)) {
+      snapshot.unreadable_replicas[path.lexically_relative(state.get_root())] = error.message();
+      omitted_paths.insert(path);
+    }
+  }
+  const auto is_stored = [&](const fs::path& path) {
+    if (path.parent_path() == state.get_root()) return path == state.get_scenario_path();
+    return path.extension() != ".new" && !state.is_derived_entry(path);
+  };
+  for (auto& [path, file] : open_consistent_files(
+           [&] { return list_stored_directories(state, omitted_paths); }, is_stored, timeout))
+    snapshot.files.emplace(path.lexically_relative(state.get_root()), std::move(file));
+  return snapshot;
+}
+
+}  // namespace skylease::runtime
