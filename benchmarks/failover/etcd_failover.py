@@ -107,8 +107,8 @@ async def wait_for_write(members, old_term):
         write.cancel()
 
 
-async def measure_etcd_failovers(directory, kill_count, delay_ms, timeout_ms, heartbeat_ms):
-    """Returns the failover times in ms, and the number of terms that began without a kill."""
+async def start_members(directory, cleanup, delay_ms, timeout_ms, heartbeat_ms):
+    """Returns the members, which `cleanup` stops, and their options."""
     ports = find_free_ports(3 * MEMBER_COUNT)
     members = [Member(f"etcd{index}", ports[index::MEMBER_COUNT]) for index in range(MEMBER_COUNT)]
     peer_urls = (f"{member.name}=http://{LOOPBACK}:{member.proxy_port}" for member in members)
@@ -118,15 +118,22 @@ async def measure_etcd_failovers(directory, kill_count, delay_ms, timeout_ms, he
         f"--heartbeat-interval={heartbeat_ms}",
         "--pre-vote",
     ]
+    for member in members:
+        delay_range_s = [value / 1000 for value in delay_ms]
+        proxy = await start_delay_proxy(member.proxy_port, member.peer_port, delay_range_s)
+        cleanup.callback(proxy.close)
+        member.start_process(directory, options)
+        cleanup.callback(member.kill_process)
+    return members, options
+
+
+async def measure_etcd_failovers(directory, kill_count, delay_ms, timeout_ms, heartbeat_ms):
+    """Returns the failover times in ms, and the number of terms that began without a kill."""
     times_ms = []
     spurious_term_count = 0
     with contextlib.ExitStack() as cleanup:
-        for member in members:
-            delay_range_s = [value / 1000 for value in delay_ms]
-            proxy = await start_delay_proxy(member.proxy_port, member.peer_port, delay_range_s)
-            cleanup.callback(proxy.close)
-            member.start_process(directory, options)
-            cleanup.callback(member.kill_process)
+        members, options = await start_members(directory, cleanup, delay_ms, timeout_ms,
+                                               heartbeat_ms)
         _, elected_term = await wait_for_leader(members)
         while len(times_ms) < kill_count:
             await wait_for_leader(members)
