@@ -51,6 +51,7 @@ def apply_fault(action: str, machine: Machine, process_ids: list[int]) -> Iterat
 
 def check_last_writes(client: Client, writes: list[Write]) -> None:
     """A customer's demand must be that of a write which no other one has followed."""
+    wait_until(lambda: not any(state.is_stale for state in client.list_terminals()))
     for state in client.list_terminals():
         own_writes = [write for write in writes if write.user == state.user]
         last_start_s = max((write.start_s for write in own_writes), default=0)
@@ -94,7 +95,7 @@ def measure_failovers(cluster: Cluster, users: list[int], repeat_count: int) -> 
             others = [machine for machine in cluster.machines if machine is not leader]
             result = measure_fault(cluster, users, action,
                                    leader if is_leader else random.choice(others))
-            print(f"{action} of {'the leader' if is_leader else 'a follower'}: {result}", flush=True)
+            print(f"{action} of a {'leader' if is_leader else 'follower'}: {result}", flush=True)
 
 
 def measure_outage(cluster: Cluster, duration_s: float) -> None:

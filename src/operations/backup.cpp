@@ -51,7 +51,8 @@ void store_file(const fs::path& root, const fs::path& name, std::string_view con
                 BackupSummary& summary) {
   const fs::path path = root / name;
   for (fs::path directory = root; const fs::path& part : name.parent_path()) {
-    if (fs::create_directory(directory /= part)) runtime::sync_path(directory.parent_path());
+    directory /= part;
+    if (fs::create_directory(directory)) runtime::sync_path(directory.parent_path());
   }
   runtime::store_private_file(path, contents);
   ++summary.file_count;

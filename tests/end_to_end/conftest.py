@@ -2,10 +2,11 @@
 
 import contextlib
 import os
+import time
 
 import pytest
 
-from lasting_cluster import SUBNET, Cluster, write_scenario
+from lasting_cluster import SUBNET, Cluster, start_hosts, write_scenario
 from process_cluster import format_time
 
 
@@ -26,3 +27,10 @@ def make_hosts(program, tmp_path):
                 "--start-time", format_time(start_time_s)))
             for name in ("edge", "a", "b", "c")
         }
+
+
+@pytest.fixture
+def serving_hosts(make_hosts):
+    hosts = make_hosts(time.time() + 8)
+    start_hosts(hosts)
+    return hosts

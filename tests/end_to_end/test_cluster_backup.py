@@ -1,18 +1,8 @@
 """One `backup` on one machine restores every machine."""
 
 import shutil
-import time
 
-import pytest
-
-from lasting_cluster import start_hosts, USER_COUNT
-
-
-@pytest.fixture
-def hosts(make_hosts):
-    clusters = make_hosts(time.time() + 8)
-    start_hosts(clusters)
-    return clusters
+from lasting_cluster import USER_COUNT, start_hosts
 
 
 def destroy_hosts(hosts):
@@ -30,7 +20,8 @@ def list_customer_names(host):
     return sorted(state.name for state in host.connect_client().list_terminals())
 
 
-def test_backup_restores_all_machines_after_most_replicas_moved(hosts, tmp_path):
+def test_backup_restores_all_machines_after_most_replicas_moved(serving_hosts, tmp_path):
+    hosts = serving_hosts
     edge, backup = hosts["edge"], tmp_path / "backup"
     for replica, name in (("0.1", "b"), ("0.2", "c")):
         edge.run_command("move", replica, "--to", name)
@@ -52,7 +43,8 @@ def test_backup_restores_all_machines_after_most_replicas_moved(hosts, tmp_path)
     create_customers(hosts["c"], ["later"])
 
 
-def test_backup_names_the_machines_that_it_lacks(hosts, tmp_path):
+def test_backup_names_the_machines_that_it_lacks(serving_hosts, tmp_path):
+    hosts = serving_hosts
     edge, backup = hosts["edge"], tmp_path / "backup"
     create_customers(edge, ["kept"])
     hosts["c"].run_command("down")

@@ -2,27 +2,19 @@
 
 import os
 import signal
-import time
 
 import pytest
 
 import skylease
-from lasting_cluster import start_hosts
 from process_cluster import wait_until
-
-
-@pytest.fixture
-def hosts(make_hosts):
-    clusters = make_hosts(time.time() + 8)
-    start_hosts(clusters)
-    return clusters
 
 
 def list_faults(host):
     return {(fault["action"], fault["node"]) for fault in host.get_status()["faults"]}
 
 
-def test_faults_start_and_end_on_other_machines(hosts):
+def test_faults_start_and_end_on_other_machines(serving_hosts):
+    hosts = serving_hosts
     edge, host_a = hosts["edge"], hosts["a"]
     result = edge.run_command("fault", "pause", "gateway:a", "gateway:b", "name=gateways")
     assert result["targets"] == ["gateway:a", "gateway:b"]
@@ -46,7 +38,8 @@ def test_faults_start_and_end_on_other_machines(hosts):
     edge.check_safety(*(hosts[name].directory for name in "abc"))
 
 
-def test_cut_of_a_machine_includes_its_terminal_hosts(hosts):
+def test_cut_of_a_machine_includes_its_terminal_hosts(serving_hosts):
+    hosts = serving_hosts
     client = hosts["edge"].connect_client()
     path = f"/v1/terminals/{client.create_terminal(0, 10).user}"
     targets = hosts["a"].run_command("fault", "cut", "host:edge")["targets"]
@@ -59,7 +52,8 @@ def test_cut_of_a_machine_includes_its_terminal_hosts(hosts):
     hosts["edge"].check_safety(*(hosts[name].directory for name in "abc"))
 
 
-def test_unreachable_machine_is_named_and_gets_no_late_fault(hosts):
+def test_unreachable_machine_is_named_and_gets_no_late_fault(serving_hosts):
+    hosts = serving_hosts
     edge = hosts["edge"]
     client = edge.connect_client()
     launcher_pid = hosts["b"].get_status()["launcher_pid"]

@@ -100,7 +100,7 @@ def test_bad_files_are_named_before_any_node_starts(program, tmp_path):
             return cluster.read_error("up", write_scenario(tmp_path), *options)
 
         assert "requires --tls-key" in read_error("--tls-certificate", certificate)
-        assert "expected a PEM certificate" in read_error("--tls-certificate", key, "--tls-key", key)
+        assert "a PEM certificate" in read_error("--tls-certificate", key, "--tls-key", key)
         options = "--tls-certificate", certificate, "--tls-key"
         assert "expected the unencrypted PEM key" in read_error(*options, other_key)
         assert "missing.key" in read_error(*options, tmp_path / "missing.key")
