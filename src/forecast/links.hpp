@@ -21,8 +21,13 @@ using PerConstraint = std::array<Value, all_constraints.size()>;
 /// Stands for a limit that a scenario omits. It is finite, so that differences are defined.
 inline constexpr double unlimited_kbps = 1e13;
 
+/// Floors may take this fraction of a feeder or gateway. The rest is for handovers, which hold a
+/// floor twice, and for first units.
+inline constexpr double usable_backhaul_fraction = 0.9;
+
+/// Returns the usable part of `limit_bps`.
 inline double to_limit_kbps(std::optional<std::uint64_t> limit_bps) {
-  return limit_bps ? *limit_bps / 1000.0 : unlimited_kbps;
+  return limit_bps ? usable_backhaul_fraction * *limit_bps / 1000 : unlimited_kbps;
 }
 
 /// The backhaul of one satellite in one avoidance interval.

@@ -39,9 +39,9 @@ SMALL_GATEWAY = "capacity_gbps = 0.1"
 
 @pytest.mark.parametrize("payload, gateway, kind, node, capacities", [
     ("", "", "downlink", None, range(150, 1000)),
-    ("feeder_gbps = 0.05", "", "feeder", None, range(95, 101)),
-    ("", SMALL_GATEWAY, "gateway", None, range(48, 51)),
-    (BENT_PIPE, SMALL_GATEWAY, "gateway", "gateway:small", range(48, 51)),
+    ("feeder_gbps = 0.05", "", "feeder", None, range(86, 91)),
+    ("", SMALL_GATEWAY, "gateway", None, range(43, 46)),
+    (BENT_PIPE, SMALL_GATEWAY, "gateway", "gateway:small", range(43, 46)),
 ])
 def test_capacity_names_the_bottleneck(run_skylease, tmp_path, payload, gateway, kind, node,
                                        capacities):

@@ -97,7 +97,7 @@ TEST(Backhaul, FeedersLimitMinimumsAfterASatelliteFails) {
   EXPECT_EQ(unlimited.bottleneck.kind, BottleneckKind::downlink);
   const Network network = make_network({.feeder_bps = 50 * mbps}, {{site}, {site}});
   const Saturation saturation = admit_until_refused(network);
-  EXPECT_THAT(saturation.rate_mbps, AllOf(Ge(190), Le(200)));
+  EXPECT_THAT(saturation.rate_mbps, AllOf(Ge(171), Le(180)));
   EXPECT_EQ(saturation.bottleneck.kind, BottleneckKind::feeder);
   EXPECT_EQ(evaluate_alone(network, make_load({.min_rate_bps = 60 * mbps, .max_links = 1}))
                 .bottleneck.kind,
@@ -113,37 +113,37 @@ TEST(Backhaul, GatewaysLimitAllMinimumsAfterTheLargestFails) {
       make_network({}, {{{50, 0}, 100 * mbps}, {{50, 90}, 200 * mbps}, {{50, 180}, 400 * mbps}});
   const Saturation saturation =
       admit_until_refused(network, {make_load(), make_load(terms, {0, 150})});
-  EXPECT_THAT(saturation.rate_mbps, AllOf(Ge(290), Le(300)));
+  EXPECT_THAT(saturation.rate_mbps, AllOf(Ge(261), Le(270)));
   EXPECT_EQ(saturation.bottleneck, Bottleneck{BottleneckKind::gateway});
   EXPECT_THAT(admit_until_refused(network, {make_load({.min_rate_bps = terms.min_rate_bps,
                                                        .protection = Protection::dedicated})})
                   .rate_mbps,
-              AllOf(Ge(290), Le(300)));
+              AllOf(Ge(261), Le(270)));
 }
 
 TEST(Backhaul, BentPipesUseOnlyTheGatewaysInView) {
   const Network network = make_network(
       bent_pipe, {{{0, 100}}, {{0, 110}}, {{1, 10}, 300 * mbps}, {{-1, 10}, 100 * mbps}});
   const Saturation saturation = admit_until_refused(network);
-  EXPECT_THAT(saturation.rate_mbps, AllOf(Ge(95), Le(100)));
+  EXPECT_THAT(saturation.rate_mbps, AllOf(Ge(86), Le(90)));
   EXPECT_EQ(saturation.bottleneck.kind, BottleneckKind::gateway);
   EXPECT_EQ(saturation.bottleneck.node_index, 3U);
   // These tiles share the gateways, but no satellite.
   EXPECT_THAT(admit_until_refused(network, {make_load(terms, {0, -3}), make_load(terms, {0, 23})})
                   .rate_mbps,
-              AllOf(Ge(80), Le(100)));
+              AllOf(Ge(72), Le(90)));
 }
 
 TEST(Backhaul, SmallerGatewaysAreAShortfall) {
   for (const Payload& payload : {Payload{}, bent_pipe}) {
-    for (const std::uint64_t capacity_mbps : {100, 250}) {
+    for (const std::uint64_t capacity_mbps : {100, 260}) {
       const Network network =
           make_network(payload, {{site, capacity_mbps * mbps}, {site, capacity_mbps * mbps}});
       CapacityForecast forecast(network, {}, ForecastHorizon{});
       for (int count = 0; count < 100; ++count) forecast.add_load(make_load());
       const std::vector<Shortfall> shortfalls = forecast.find_shortfalls(0);
       ASSERT_EQ(shortfalls.size(), capacity_mbps == 100 ? 1U : 0U);
-      for (const Shortfall& shortfall : shortfalls) EXPECT_NEAR(shortfall.excess_count, 51, 3);
+      for (const Shortfall& shortfall : shortfalls) EXPECT_NEAR(shortfall.excess_count, 56, 3);
     }
   }
 }
