@@ -32,6 +32,13 @@ Epoch count_working_epochs(Radio& radio, UserId user, AccessNodeId node, Floor f
   return epoch_count;
 }
 
+bool has_recovery_unit(const Terminal& terminal, const Link& link, const NodeTable& nodes) {
+  return terminal.recovery_epoch && terminal.demand_bps == 0 && terminal.claimed_demand_bps == 0 &&
+         link.held && link.has_units() && link.grant.origin == GrantOrigin::restore &&
+         link.grant.floor.kind == FloorKind::none && link.start_epoch >= *terminal.recovery_epoch &&
+         link.start_epoch < nodes.get_expiry_epoch(link);
+}
+
 std::uint16_t count_units(const Grant& grant) {
   std::uint16_t unit_count = 0;
   for (const UnitRange& range : grant.ranges) unit_count += range.unit_count;

@@ -28,6 +28,9 @@ std::uint64_t get_rate_bps(const Grant& grant);
 std::uint16_t count_units(const Grant& grant);
 /// Returns the units that carry `rate_bps`, up to a whole beam.
 std::uint16_t get_beam_units(std::uint32_t rate_bps, Cqi cqi);
+/// True if `link` has had the unit of the present recovery of an idle terminal. Its access node
+/// grants that unit for long enough, so the recovery needs no confirmation.
+bool has_recovery_unit(const Terminal& terminal, const Link& link, const NodeTable& nodes);
 /// Returns for how many epochs after `epoch`, up to `claim_lead_epochs`, the channel supports the
 /// beam and modulation of `floor`.
 Epoch count_working_epochs(Radio& radio, UserId user, AccessNodeId node, Floor floor, Epoch epoch);

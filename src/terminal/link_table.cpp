@@ -204,6 +204,7 @@ void LinkTable::apply_grant(const MapHeader& map, Grant grant, Term term) {
   const Epoch start_epoch = get_first_usable_epoch(map.epoch, clock_.get_time());
   if (link.held && had_units) {
     recorder_.close_grant(link, start_epoch);
+    recoveries_.handle_grant_end(terminal, link);
     link.min_end = get_epoch_start(start_epoch);
   }
   set_version(link, map, std::move(grant), term, clock_.get_time());

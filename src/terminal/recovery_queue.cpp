@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/timing.hpp"
+#include "terminal/assessment.hpp"
 
 namespace skylease::terminal {
 
@@ -110,6 +111,16 @@ void RecoveryQueue::handle_link_end(Terminal& terminal, const Link& link, LinkEn
   if (reason == LinkEndReason::no_signal) start_recovery(terminal);
   if (request_recovery(terminal)) terminal.mark_changed(Priority::urgent);
   ++lost_link_count_;
+}
+
+void RecoveryQueue::handle_grant_end(Terminal& terminal, const Link& link) {
+  const Epoch epoch = clock_.get_current_epoch();
+  if (has_recovery_unit(terminal, link, nodes_) && link.start_epoch <= epoch &&
+      !nodes_.get_node(link.node).map_overdue &&
+      radio_.get_cqi(terminal.user, link.node, to_beam_mask(link.grant.beam), epoch) >=
+          link.grant.cqi) {
+    terminal.recovery_epoch.reset();
+  }
 }
 
 void RecoveryQueue::add_lost_node(Terminal& terminal, AccessNodeId node) {

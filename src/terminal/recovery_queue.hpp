@@ -37,6 +37,9 @@ class RecoveryQueue {
   void start_recoveries();
   /// Starts or defers the recovery that the end of `link` requires. The link is no longer held.
   void handle_link_end(Terminal& terminal, const Link& link, LinkEndReason reason);
+  /// Ends the recovery that the units of `link` have served, before a map replaces them. A backlog
+  /// can delay the next review until they are gone. The lapses of `link` must have been applied.
+  void handle_grant_end(Terminal& terminal, const Link& link);
   /// Makes the terminal ask for a grant, even if it is idle, until it has had one that works.
   void start_recovery(Terminal& terminal);
   /// Starts or defers a recovery.

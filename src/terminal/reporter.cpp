@@ -86,16 +86,12 @@ void Reporter::update_lost_nodes(Terminal& terminal) {
 void Reporter::update_recovery(Terminal& terminal, const Assessment& assessment) {
   if (!terminal.recovery_epoch) return;
   const Epoch epoch = clock_.get_current_epoch();
-  // The access node holds an idle terminal's unit for the confirmation, which saves two reviews.
   const auto is_recovery_unit = [&](const Link& link) {
-    return link.held && link.has_units() && link.grant.origin == GrantOrigin::restore &&
-           link.grant.floor.kind == FloorKind::none &&
-           link.start_epoch >= *terminal.recovery_epoch &&
-           link.start_epoch < nodes_.get_expiry_epoch(link);
+    return has_recovery_unit(terminal, link, nodes_);
   };
   const bool has_grant = assessment.has_started_grant && epoch >= *terminal.recovery_epoch;
-  if (has_grant && terminal.demand_bps == 0 && terminal.claimed_demand_bps == 0 &&
-      assessment.renewed_rate_bps > 0 && std::ranges::any_of(terminal.links, is_recovery_unit)) {
+  if (has_grant && assessment.renewed_rate_bps > 0 &&
+      std::ranges::any_of(terminal.links, is_recovery_unit)) {
     return terminal.recovery_epoch.reset();
   }
   // A unit that waiting minimums could use is not held for a confirmation.

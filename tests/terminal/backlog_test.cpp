@@ -151,6 +151,25 @@ TEST_F(RoutineBacklogTest, SurveyOutlastsABacklogOfReviewsWithDeadlines) {
   EXPECT_EQ(claims[0].row.user, last_user);
 }
 
+TEST_F(RoutineBacklogTest, RecoveryEndsAlthoughNoReviewSeesItsUnit) {
+  admit_users(user_count);
+  send_map(1, 11, {{{last_user}}});
+  send_map(0, 11);
+  renew_links({0}, 12, 14);
+  ASSERT_THAT(claims, testing::ElementsAre(IsClaim(0, ClaimKind::recovery)));
+  // No timer call, and so no review, occurs between the first and the last map of the unit.
+  for (Epoch epoch = 15; epoch <= 15 + recovery_claim_epochs; ++epoch) {
+    MapContent map;
+    if (epoch == 15) map.grants = {make_claimed_grant(claims[0].row)};
+    if (epoch == 15 + recovery_claim_epochs) map.grants = {{last_user}};
+    context.now = get_map_time(epoch);
+    deliver_message(sessions[0].make_map(epoch, map));
+  }
+  renew_links({0}, 16 + recovery_claim_epochs, 30);
+  EXPECT_EQ(claims.size(), 1);
+  EXPECT_FALSE(group.get_terminal(last_user).recovery_epoch);
+}
+
 TEST_F(RoutineBacklogTest, ReleaseIsSentAheadOfRoutineReviews) {
   admit_users(user_count);
   start_backlog();
