@@ -3,12 +3,20 @@
 #include <algorithm>
 #include <bit>
 #include <boost/container_hash/hash.hpp>
+#include <span>
 
 #include "core/timing.hpp"
 #include "radio/link_budget.hpp"
 #include "terminal/assessment.hpp"
 
 namespace skylease::terminal {
+
+void BeamSurvey::select_node(const Terminal& terminal, AccessNodeId node_id) {
+  const NodeState& node = nodes_.get_node(node_id);
+  if (node.is_serving() && node.map_overdue && !node.users.empty())
+    return silent_nodes_.push_back(node_id);
+  add_beams(terminal, node_id);
+}
 
 void BeamSurvey::add_beams(const Terminal& terminal, AccessNodeId node) {
   if (!radio_.has_signal(terminal.user, node, clock_.get_current_epoch())) return;
@@ -23,16 +31,18 @@ void BeamSurvey::add_beams(const Terminal& terminal, AccessNodeId node) {
 
 void BeamSurvey::select_linked_beams(const Terminal& terminal) {
   beams_.clear();
+  silent_nodes_.clear();
   for (const Link& link : terminal.links) {
-    if (link.held) add_beams(terminal, link.node);
+    if (link.held) select_node(terminal, link.node);
   }
 }
 
 bool BeamSurvey::select_visible_beams(const Terminal& terminal) {
   beams_.clear();
+  silent_nodes_.clear();
   if (clock_.get_time() + room_query_interval < resume_time_) return false;
   for (const AccessNodeId node : radio_.find_candidate_nodes(terminal.user))
-    add_beams(terminal, node);
+    select_node(terminal, node);
   bool is_complete = clock_.get_time() >= resume_time_;
   for (const BeamOption& beam : beams_) {
     is_complete &= !rooms_.refresh_room(beam.node, beam.beam, terminal.admission.region);
@@ -52,6 +62,13 @@ std::size_t BeamSurvey::hash_cells() const {
 // Silent nodes and the next beams count, so that their first floors need no quarantine.
 void BeamSurvey::note_waiter(const Terminal& terminal, const FloorNeed& need) {
   if (options_.empty()) return;  // No node answers, so nothing shows a shortage.
+  for (const AccessNodeId node : silent_nodes_) {
+    const std::size_t first_index = beams_.size();
+    add_beams(terminal, node);
+    for (const BeamOption& beam : std::span(beams_).subspan(first_index))
+      rooms_.refresh_room(node, beam.beam, terminal.admission.region);
+  }
+  silent_nodes_.clear();
   const Epoch epoch = get_last_mapped_epoch(clock_.get_time()) + claim_lead_epochs;
   for (const BeamOption& option : beams_) {
     if (get_required_units(need.rate_bps, option.cqi) > need.max_part_count * units_per_beam)

@@ -34,9 +34,13 @@ class BeamSurvey {
   void suspend_until(Time time) { resume_time_ = time; }
   /// Hashes the selected cells with their CQIs, which differ within a tile.
   std::size_t hash_cells() const;
-  bool has_beams() const { return !beams_.empty(); }
+  /// A node whose map is overdue counts as having a beam.
+  bool has_beams() const { return !beams_.empty() || !silent_nodes_.empty(); }
+  /// True if most of the selected nodes owe a map, and the last options were empty.
+  bool awaits_maps() const { return options_.empty() && silent_nodes_.size() > beams_.size(); }
 
  private:
+  void select_node(const Terminal& terminal, AccessNodeId node);
   void add_beams(const Terminal& terminal, AccessNodeId node);
 
   const Network& network_;
@@ -46,6 +50,8 @@ class BeamSurvey {
   RoomCache& rooms_;
   Time resume_time_ = initial_time;
   std::vector<BeamOption> beams_;  ///< With the CQI of the next epoch.
+  /// Selected nodes whose map is overdue. They offer no option, so their beams are not computed.
+  std::vector<AccessNodeId> silent_nodes_;
   std::vector<BeamOption> options_;
 };
 

@@ -224,7 +224,8 @@ void FloorSearcher::continue_search(Terminal& terminal, const Rank& rank, Search
       return;
     }
     claim_parts(terminal, floors, *parts);
-    search.retry_time = get_retry_time(floors, now);
+    search.retry_time = parts->empty() && survey_.awaits_maps() ? get_end_of_maps(now)
+                                                                : get_retry_time(floors, now);
   }
   if (std::ranges::count(floors, 0, &FloorView::working_epochs) > 0 && !is_between_maps(now))
     release_failing_floors(terminal);

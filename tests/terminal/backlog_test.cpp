@@ -40,6 +40,20 @@ TEST_F(BacklogTest, WaitersThatAreReviewedInEveryEpochSearchAboutOncePerSecond) 
   EXPECT_LT(get_search_count() - previous_count, 2 * 3 * user_count);
 }
 
+TEST_F(BacklogTest, MinimumsSearchOncePerEpochWhileAllNodesAreSilent) {
+  for (const UserId id : {user, other_user}) admit_user(minimum_terms, 0, id);
+  Grant floor = make_floor_grant(make_floor(minimum_terms.min_rate_bps));
+  for (int node_index = 0; node_index < node_count; ++node_index)
+    send_map(node_index, 1, {{node_index == 0 ? floor : Grant{other_user}}});
+  renew_links({0, 1, 2, 3}, 2, 2);
+  run_until(500ms);
+  const double previous_count = get_search_count();
+  claim_request_count = 0;
+  run_until(1s);
+  EXPECT_LE(get_search_count() - previous_count, 2 * 2 * 5);
+  EXPECT_EQ(claim_request_count, 0);
+}
+
 TEST_F(BacklogTest, HighestWaitersClaimFreedUnitsAtOnce) {
   admit_users(0);
   claims.clear();
