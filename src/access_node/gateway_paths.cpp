@@ -22,6 +22,9 @@ constexpr std::size_t cut_round_count = 3;
 constexpr std::size_t max_tracked_round_count = 16;
 
 constexpr std::size_t later_search_probe_count = 4;
+/// After a stall, or when maps are advanced, rounds of probes are closer than an epoch. Those that
+/// count as silence must leave time for a reply.
+constexpr Duration min_count_interval = max_round_trip / failover_epochs;
 
 }  // namespace
 
@@ -34,8 +37,11 @@ GatewayPaths::GatewayPaths(const Identity& self, EpochClock& clock)
 
 void GatewayPaths::send_probes(bool samples_clock) {
   probing_ = true;
-  active_silence_.count_epoch();
-  total_silence_.count_epoch();
+  if (const Time now = self_.context.get_time(); now >= next_count_time_) {
+    next_count_time_ = now + min_count_interval;
+    active_silence_.count_epoch();
+    total_silence_.count_epoch();
+  }
   announces_past_cut_ = std::exchange(has_unannounced_cut_, false);
   if (unanswered_rounds_.size() < max_tracked_round_count)
     unanswered_rounds_.push_back(self_.context.get_time());
@@ -122,6 +128,7 @@ void GatewayPaths::detect_past_cut(Duration round_trip, Time gateway_time) {
   // Paused gateways answer every probe in the end, so only the times in their replies show the gap.
   const bool were_paused =
       unanswered_rounds_.size() >= cut_round_count &&
+      now - unanswered_rounds_.front() > max_round_trip &&
       gateway_time > last_gateway_time_ + min_disconnect_epochs * epoch_duration;
   last_gateway_time_ = std::min(std::max(last_gateway_time_, gateway_time), clock_.get_time());
   const std::size_t round_count =
@@ -148,7 +155,10 @@ void GatewayPaths::detect_overload(Duration round_trip) {
 
 void GatewayPaths::handle_reply(GatewayId gateway, Duration round_trip, Time gateway_time) {
   const bool had_missed_probe = has_missed_probe();
+  const Time sent = self_.context.get_time() - round_trip;
   detect_past_cut(round_trip, gateway_time);
+  // The wait in this node's queue, as during its own pause, says nothing about the relay.
+  round_trip -= std::min(self_.context.get_input_delay(), round_trip);
   detect_overload(round_trip);
   // The replies of a gateway that was paused must not delay the detection of the next cut.
   const Duration mean = mean_round_trip_.value_or(std::min<Duration>(round_trip, epoch_duration));
@@ -158,7 +168,6 @@ void GatewayPaths::handle_reply(GatewayId gateway, Duration round_trip, Time gat
     loss_expiry_ = self_.context.get_time() + loss_memory;
   }
   // A delayed or overtaken reply says nothing about a cut that began since.
-  const Time sent = self_.context.get_time() - round_trip;
   const bool is_stale = is_delayed && is_connected() && !is_overloaded();
   // The probes of one round leave together, so a late reply to an answered round adds nothing.
   const Duration min_advance = is_late(round_trip) ? epoch_duration / 2 : -epoch_duration / 2;

@@ -87,6 +87,7 @@ class GatewayPaths {
   bool active_confirmed_ = false;
   SilenceCounter active_silence_;
   SilenceCounter total_silence_;
+  Time next_count_time_ = Time::min();  ///< An earlier round of probes adds no silent epoch.
   /// The times of the calls of `send_probes` after the newest one that got a reply.
   std::vector<Time> unanswered_rounds_;
   Time newest_answered_probe_ = Time::min();  ///< When it was sent.

@@ -55,7 +55,9 @@ void AccessNodeTest::run_for(Duration duration) {
     context.now = true_time + clock_error_;
     if (arrival <= true_time) {
       const auto entry = arrivals_.extract(arrivals_.begin());
+      context.input_delay = true_time - arrival;
       deliver_message(entry.mapped().first, entry.mapped().second);
+      context.input_delay = {};
     } else if (node->get_next_timer() <= context.now) {
       node->handle_timer();
       ASSERT_GT(node->get_next_timer(), context.now);

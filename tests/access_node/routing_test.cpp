@@ -164,6 +164,18 @@ TEST_F(GatewayPathTest, RedundantProbesEndAfterTheLoss) {
   EXPECT_LT(count_probes(0), 1100);
 }
 
+TEST_F(GatewayPathTest, OwnPauseIsNeitherACutNorALossyRelay) {
+  for (int pause_index = 0; pause_index < 50; ++pause_index) {
+    run_with_leader(from_seconds(random.draw_uniform(1, 1.1)));
+    true_time += 400ms;
+  }
+  messages.clear();
+  run_with_leader(5s);
+  EXPECT_EQ(std::ranges::count_if(hosts[0].maps, &wire::GrantMap::gateway_overdue), 0);
+  // A node that suspects a loss sends 8 probes in each of these 50 epochs.
+  EXPECT_LT(select_messages(wire::Message::kTimeRequest).size(), 300);
+}
+
 TEST_F(GatewayPathTest, AnnouncesATotalCutAndRecoversThroughAnyGateway) {
   const std::vector<GatewayId> ranking = rank_gateways(network, node_id, true_time);
   dead_gateways.insert(ranking.begin(), ranking.end());
