@@ -51,6 +51,7 @@ class AccessNode final : public Node, public BeamInspector {
         interruptions_(self_, clock_, paths_),
         shared_(options.tunables),
         claims_(self_, options.token_key, shared_.links),
+        groups_(self_, shared_.links),
         announcer_(self_, shared_.links.get_placement(),
                    [this](RegionId region) { return sessions_.at(region).get_term(); }),
         next_epoch_(get_due_epoch()) {
@@ -107,6 +108,7 @@ class AccessNode final : public Node, public BeamInspector {
     metrics.merge(clock_.get_metrics());
     shared_.links.add_metrics(metrics);
     claims_.add_metrics(metrics);
+    metrics["group_turns_total"] = groups_.get_turn_count();
     paths_.add_metrics(metrics);
     if (backhaul_) backhaul_->add_metrics(metrics);
     announcer_.add_metrics(metrics);
@@ -176,13 +178,14 @@ class AccessNode final : public Node, public BeamInspector {
     announcer_.visit_silences(std::bind_front(&AccessNode::handle_silence, this));
     // A late timer does not count, so that its jitter changes no grant.
     const Duration earliness = clock_.get_max_lead() + std::max(get_advance(), lead - map_lead_);
+    groups_.reserve_units();
     const std::vector<GrantChange> changes =
         is_cut_off()
             ? std::vector<GrantChange>()
             : shared_.links.place_epoch(epoch, get_max_renewal_epochs(tunables_, earliness));
 
     update_interruptions();
-    announcer_.announce_epoch(epoch, lead, mode_, changes);
+    announcer_.announce_epoch(epoch, lead, mode_, changes, groups_.take_grants(changes));
     for (const FloorTable::Entry& entry : shared_.links.get_floors().list_prevailing_floors()) {
       self_.context.get_history().add_record(
           FloorRecord{epoch, entry.rank.user, self_.id, entry.held.unit_count, entry.held.beam,
@@ -408,6 +411,7 @@ class AccessNode final : public Node, public BeamInspector {
   bool handle_host_request(TerminalHostId host, wire::Message& message) {
     if (message.has_uplink()) return handle_uplink(host, message);
     if (message.has_claim_request()) return handle_claims(host, message.claim_request());
+    if (message.has_group_request()) return groups_.handle_request(host, message.group_request());
     if (!message.has_map_segment() || message.map_segment().segment().sequence() != 0) return false;
     announcer_.handle_segment(host, message.map_segment());
     map_advance_.add_delivery_delay(message.map_segment().delay_ms() * 1ms);
@@ -450,6 +454,7 @@ class AccessNode final : public Node, public BeamInspector {
   SharedState shared_;
   std::optional<BackhaulLimit> backhaul_;
   ClaimService claims_;
+  GroupScheduler groups_;
   /// The maps that asked each host for a reply since its last message.
   boost::container::flat_map<TerminalHostId, int> unanswered_map_counts_;
   std::set<TerminalHostId> silent_hosts_;  ///< Their floors are demoted.

@@ -41,7 +41,9 @@ std::size_t Announcer::HostSession::count_unacknowledged_maps() {
 }
 
 void Announcer::announce_epoch(Epoch epoch, Duration lead, Mode mode,
-                               std::span<const GrantChange> changes) {
+                               std::span<const GrantChange> changes,
+                               std::span<const GroupGrant> groups) {
+  if (mode <= Mode::no_gateway) groups = {};
   count_links(changes);
   std::vector<GrantChange> all_links;
   for (auto& [host, session] : hosts_) {
@@ -52,12 +54,13 @@ void Announcer::announce_epoch(Epoch epoch, Duration lead, Mode mode,
     }
     if (session.mode != Mode::silent) {
       session.mode = mode;
-      continue_session(session, epoch, select_changes(changes, host));
+      continue_session(session, epoch, select_changes(changes, host),
+                       std::ranges::equal_range(groups, host, {}, &GroupGrant::host));
     } else if (has_links && mode != Mode::silent) {
       session.open(epoch, mode);
       ++session_count_;
       if (all_links.empty()) all_links = placement_.list_links();
-      enqueue_map(session, epoch, select_changes(all_links, host));
+      enqueue_map(session, epoch, select_changes(all_links, host), {});
     }
     const bool host_has_links = has_links || !session.withheld_changes.empty();
     session.epochs_without_links = host_has_links ? 0 : session.epochs_without_links + 1;
@@ -90,16 +93,18 @@ std::span<const GrantChange> Announcer::select_changes(std::span<const GrantChan
 }
 
 void Announcer::continue_session(HostSession& session, Epoch epoch,
-                                 std::span<const GrantChange> changes) {
+                                 std::span<const GrantChange> changes,
+                                 std::span<const GroupGrant> groups) {
   std::vector<GrantChange> merged;
   if (!session.withheld_changes.empty()) {
     // Of two changes of one user, `set_union` keeps the one in its first range.
     std::ranges::set_union(changes, std::exchange(session.withheld_changes, {}),
                            std::back_inserter(merged), {}, &GrantChange::user, &GrantChange::user);
     changes = merged;
+    groups = {};
   }
   if (session.count_unacknowledged_maps() < max_unacknowledged_maps) {
-    return enqueue_map(session, epoch, changes);
+    return enqueue_map(session, epoch, changes, groups);
   }
   session.withheld_changes.assign(changes.begin(), changes.end());
   ++withheld_map_count_;
@@ -107,8 +112,8 @@ void Announcer::continue_session(HostSession& session, Epoch epoch,
   if (epoch % host_probe_interval_epochs == 0) session.stream.repeat_last_segment();
 }
 
-void Announcer::enqueue_map(HostSession& session, Epoch epoch,
-                            std::span<const GrantChange> changes) {
+void Announcer::enqueue_map(HostSession& session, Epoch epoch, std::span<const GrantChange> changes,
+                            std::span<const GroupGrant> groups) {
   const bool no_gateway = session.mode == Mode::no_gateway;
   wire::GrantMap part;
   std::size_t byte_count = 0;
@@ -156,6 +161,13 @@ void Announcer::enqueue_map(HostSession& session, Epoch epoch,
     add_term(grant.region);
     ++grant_count_;
     range_count_ += grant.ranges.size();
+  }
+  for (const GroupGrant& group : groups) {
+    const std::size_t row_bytes = group.row.ByteSizeLong() + max_field_overhead_bytes;
+    if (byte_count + row_bytes > row_budget_bytes) enqueue_part();
+    byte_count += row_bytes;
+    *part.add_group_grants() = group.row;
+    add_term(to_id<RegionId>(group.row.region()));
   }
   for (const auto& [region, link_count] : session.link_counts) {
     if (byte_count >= row_budget_bytes) enqueue_part();

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "access_node/group_scheduler.hpp"
 #include "access_node/identity.hpp"
 #include "access_node/placement.hpp"
 #include "protocol/reliable_stream.hpp"
@@ -26,7 +27,9 @@ class Announcer {
 
   /// Takes every result of `Placement::place_links`, in any `mode`. Unless `mode` is `silent`,
   /// `epoch` is greater than in all calls since the last one that was. It starts after `lead`.
-  void announce_epoch(Epoch epoch, Duration lead, Mode mode, std::span<const GrantChange> changes);
+  /// `groups` are omitted from a map that names further links than `changes`, or renews none.
+  void announce_epoch(Epoch epoch, Duration lead, Mode mode, std::span<const GrantChange> changes,
+                      std::span<const GroupGrant> groups = {});
   /// Sets the earliest possible start of the cut that maps without a gateway report.
   void set_last_contact(Time time) { last_contact_ = time; }
   /// Makes the next map of each session report a past interruption from no earlier than `start`.
@@ -72,8 +75,10 @@ class Announcer {
   void count_links(std::span<const GrantChange> changes);
   std::span<const GrantChange> select_changes(std::span<const GrantChange> changes,
                                               TerminalHostId host) const;
-  void continue_session(HostSession& session, Epoch epoch, std::span<const GrantChange> changes);
-  void enqueue_map(HostSession& session, Epoch epoch, std::span<const GrantChange> changes);
+  void continue_session(HostSession& session, Epoch epoch, std::span<const GrantChange> changes,
+                        std::span<const GroupGrant> groups);
+  void enqueue_map(HostSession& session, Epoch epoch, std::span<const GrantChange> changes,
+                   std::span<const GroupGrant> groups);
   /// Segments that are sent for the first time carry `lead`.
   void send_segments(TerminalHostId host, HostSession& session, std::optional<Duration> lead);
 

@@ -49,6 +49,7 @@ class BeamAllocator {
   /// Returns the units of a request that are not available to floors in this epoch.
   int get_pinned_units(ShareIndex index) const;
   int get_occupied_unit_count() const { return units_per_beam - pool_.get_free_count(); }
+  std::vector<UnitRange> list_free_ranges() const { return pool_.list_free_ranges(); }
   /// True if the beam has no request and no unit in quarantine.
   bool is_idle() const { return balancer_.is_empty() && pool_.get_free_count() == units_per_beam; }
 

@@ -48,6 +48,9 @@ class LinkTable {
   }
   const std::optional<RateLimiter>& get_limiter() const { return limiter_; }
 
+  void reserve_turn_units(BeamIndex beam, int unit_count) {
+    placement_.reserve_turn_units(beam, unit_count);
+  }
   /// Computes the grants of the map of `epoch`, and returns their changes.
   std::vector<GrantChange> place_epoch(Epoch epoch, std::uint8_t max_renewal_epochs);
   /// Returns the terms in force of the links that are due for a report to the leader of `region`.

@@ -32,6 +32,7 @@ void Placement::set_link(UserId user, const std::optional<LinkShare>& share) {
 }
 
 void Placement::set_awaited_units(BeamIndex beam, int unit_count) {
+  unit_count += turn_units_[beam];
   if (unit_count > 0) modify_beam(beam);
   if (beams_[beam]) beams_[beam]->allocator.set_awaited_units(unit_count);
 }
@@ -178,6 +179,17 @@ std::vector<GrantChange> Placement::take_changes() {
     merged.back().new_region = change.new_region;
   }
   return merged;
+}
+
+std::vector<UnitRange> Placement::list_free_ranges(BeamIndex beam) const {
+  return beams_[beam] ? beams_[beam]->allocator.list_free_ranges()
+                      : std::vector<UnitRange>{{0, units_per_beam}};
+}
+
+std::optional<RegionId> Placement::find_standby_region(UserId user) const {
+  const auto entry = links_.find(user);
+  if (entry == links_.end() || entry->second.share_index != no_share) return std::nullopt;
+  return entry->second.region;
 }
 
 Grant Placement::get_grant(UserId user) const {

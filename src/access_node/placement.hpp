@@ -35,6 +35,8 @@ class Placement {
   void set_link(UserId user, const std::optional<LinkShare>& share);
   /// Shares shrink so that `unit_count` units become available for floors.
   void set_awaited_units(BeamIndex beam, int unit_count);
+  /// From the next `set_awaited_units` on, shares also leave `unit_count` units for group grants.
+  void reserve_turn_units(BeamIndex beam, int unit_count) { turn_units_[beam] = unit_count; }
   /// Makes the beam's grants last one epoch for a while, so that its units need no quarantine.
   void note_contention(BeamIndex beam);
   /// Computes the grants of the next map, and returns their changes in ascending order of users.
@@ -58,6 +60,11 @@ class Placement {
   int count_added_units(UserId user, Floor floor) const;
   /// Returns the units that the last map gave `user` on `beam`.
   int get_unit_count(UserId user, BeamIndex beam) const;
+
+  /// Returns the units that the last map left without a grant and outside quarantine.
+  std::vector<UnitRange> list_free_ranges(BeamIndex beam) const;
+  /// Returns the region of the link of `user`, if that link exists and has no share.
+  std::optional<RegionId> find_standby_region(UserId user) const;
 
   /// `user` has a link.
   Grant get_grant(UserId user) const;
@@ -123,6 +130,7 @@ class Placement {
   Epoch epoch_ = 0;
   std::uint8_t max_renewal_epochs_ = UINT8_MAX;
   std::array<std::unique_ptr<Beam>, beams_per_satellite> beams_;
+  std::array<int, beams_per_satellite> turn_units_{};
   boost::unordered_flat_map<UserId, Link> links_;
   std::vector<GrantChange> changes_;
 };

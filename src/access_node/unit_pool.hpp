@@ -45,6 +45,7 @@ class UnitPool {
   int allocate_units(RangeList& ranges, int unit_count, std::size_t max_range_count);
 
   int get_free_count() const { return free_count_; }
+  std::vector<UnitRange> list_free_ranges() const { return free_units_.list_ranges(); }
   bool is_free(int unit) const { return free_units_.contains_unit(unit); }
 
  private:

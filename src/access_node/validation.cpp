@@ -11,12 +11,12 @@ bool are_beams_valid(const Identity& self, const Rows& rows) {
   return std::ranges::all_of(rows, [&](const auto& row) { return row.beam < beam_count; });
 }
 
+}  // namespace
+
 bool is_user_of_host(const Identity& self, TerminalHostId host, UserId user) {
   return to_index(user) < self.network.get_end_user() &&
          self.network.get_terminal_host(user) == host;
 }
-
-}  // namespace
 
 std::optional<DecodedPlan> decode_plan(const Identity& self, const std::string& payload) {
   wire::Plan plan;

@@ -35,4 +35,6 @@ std::optional<DecodedClaims> decode_claims(const Identity& self, TerminalHostId 
 /// True if the message came through a gateway from a replica of `region_index`.
 bool is_from_replica(const Network& network, const Envelope& envelope, std::uint32_t region_index);
 
+bool is_user_of_host(const Identity& self, TerminalHostId host, UserId user);
+
 }  // namespace skylease::access_node

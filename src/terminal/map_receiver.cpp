@@ -5,6 +5,8 @@
 
 #include "core/timing.hpp"
 #include "core/work.hpp"
+#include "protocol/user_group.hpp"
+#include "radio/link_budget.hpp"
 
 namespace skylease::terminal {
 namespace {
@@ -39,7 +41,17 @@ std::optional<MapReceiver::MapPart> MapReceiver::parse_part(const std::string& p
       !std::ranges::all_of(map.removed_users(), is_local, to_id<UserId>)) {
     return std::nullopt;
   }
-  return MapPart{std::move(map), std::move(*grants)};
+  std::vector<std::vector<UserId>> group_users;
+  for (const wire::GroupGrant& row : map.group_grants()) {
+    std::optional<std::vector<UserId>> users = decode_group(row.group());
+    if (!users || !is_local(users->front()) || !is_local(users->back()) ||
+        row.first_unit() + users->size() > units_per_beam ||
+        row.region() != to_index(to_id<RegionId>(row.region()))) {
+      return std::nullopt;
+    }
+    group_users.push_back(std::move(*users));
+  }
+  return MapPart{std::move(map), std::move(*grants), std::move(group_users)};
 }
 
 bool MapReceiver::handle_segment(AccessNodeId node, const wire::MapSegment& segment) {
@@ -247,6 +259,7 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
       links_.apply_grant(header, std::move(*grant), term);
     }
   }
+  apply_group_grants(header, part, is_regression);
   if (is_regression) return;
   session.last_epoch = map.epoch();
   for (const std::uint32_t user : map.removed_users()) {
@@ -275,6 +288,28 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
     if (map.probe_missed() && !node.probe_missed && !node.map_overdue)
       node.alert_time = clock_.get_time();
     if (map.gateway_overdue()) handle_overdue_gateway(session);
+  }
+}
+
+void MapReceiver::apply_group_grants(const MapHeader& header, MapPart& part, bool is_regression) {
+  for (int index = 0; index < part.map.group_grants_size(); ++index) {
+    const wire::GroupGrant& row = part.map.group_grants(index);
+    const auto region = to_id<RegionId>(row.region());
+    recoveries_.handle_group_grant(
+        {{.start_epoch = header.epoch,
+          .end_epoch = header.epoch + 1,
+          .version = header.epoch,
+          .term = find_term(part.map, region),
+          .sent = header.sent,
+          .received = clock_.get_time(),
+          .rate_bps = get_unit_rate_bps(group_cqi),
+          .units = {static_cast<std::uint16_t>(row.first_unit()), 1},
+          .access_node = header.node,
+          .region = region,
+          .beam = static_cast<BeamIndex>(row.group().beam()),
+          .origin = GrantOrigin::restore,
+          .adopted = !is_regression && clock_.get_time() <= get_epoch_start(header.epoch)},
+         std::move(part.group_users[index])});
   }
 }
 

@@ -77,6 +77,7 @@ class MapReceiver {
   struct MapPart {
     wire::GrantMap map;
     std::vector<Grant> grants;
+    std::vector<std::vector<UserId>> group_users;  ///< For each of `map.group_grants()`.
   };
 
   struct OverdueNodes {
@@ -99,6 +100,7 @@ class MapReceiver {
   void interrupt_service(NodeState& node, LinkEndReason reason);
   void close_session(AccessNodeId node_id);
   void apply_part(Session& session, MapPart part);
+  void apply_group_grants(const MapHeader& header, MapPart& part, bool is_regression);
   void add_lapse(NodeState& node, Epoch start_epoch);
   void renew_links(Session& session, const MapHeader& header);
   void resume_service(Session& session, const MapHeader& header);

@@ -43,53 +43,141 @@ bool RecoveryQueue::may_find_other_node(const Terminal& terminal) {
          loss_reports_.take_tokens(clock_.get_time(), 1, reserved_count);
 }
 
-void RecoveryQueue::try_recovery(Terminal& terminal) {
+bool RecoveryQueue::try_cancel_deferral(const Terminal& terminal) {
   const auto needs_recovery = [&](const Link& link) {
     return link.held && is_unrecovered(terminal, link);
   };
-  if (!terminal.is_active() || (get_deferral(terminal.user) == Deferral::tentative &&
-                                std::ranges::none_of(terminal.links, needs_recovery))) {
-    return clear_deferral(terminal.user);
+  if (terminal.is_active() && (get_state(terminal.user).deferral != Deferral::tentative ||
+                               std::ranges::any_of(terminal.links, needs_recovery))) {
+    return false;
   }
+  clear_deferral(terminal.user);
+  return true;
+}
+
+bool RecoveryQueue::report_lost_links(Terminal& terminal) {
+  const auto is_still_lost = [&](const LostNode& lost) {
+    return !nodes_.get_node(lost.node).is_announcing() ||
+           !radio_.has_signal(terminal.user, lost.node, clock_.get_current_epoch());
+  };
+  if (std::ranges::none_of(terminal.lost_nodes, is_still_lost)) return false;
+  terminal.mark_changed(Priority::urgent);
+  return true;
+}
+
+void RecoveryQueue::try_recovery(Terminal& terminal) {
+  if (try_cancel_deferral(terminal)) return;
   if (!has_announcing_link(terminal)) {
     if (!may_find_other_node(terminal)) return;
     report_silent_links(terminal);
   }
   start_recovery(terminal);
-  // The leader need not learn of a link that returned while the recovery waited.
-  const auto is_still_lost = [&](const LostNode& lost) {
-    return !nodes_.get_node(lost.node).is_announcing() ||
-           !radio_.has_signal(terminal.user, lost.node, clock_.get_current_epoch());
-  };
-  if (std::ranges::any_of(terminal.lost_nodes, is_still_lost)) {
-    terminal.mark_changed(Priority::urgent);
-  }
+  report_lost_links(terminal);
   reviews_.request_review(terminal.user, Priority::urgent);
 }
 
-void RecoveryQueue::start_recoveries() {
-  const std::int64_t terminal_count = std::ssize(deferrals_);
-  const Duration elapsed = clock_.get_time() - std::min(last_sweep_time_, clock_.get_time());
-  const std::int64_t due_count = elapsed * terminal_count / recovery_sweep_duration;
-  for (std::int64_t count = 0; count < terminal_count && deferral_count_ > 0; ++count) {
-    if (deferrals_[cursor_] != Deferral::none) {
-      if (count >= due_count && !early_recoveries_.take_tokens(clock_.get_time(), 1)) break;
-      try_recovery(terminals_.get_terminal(terminals_.get_users().get_user(cursor_)));
-    }
-    if (++cursor_ == deferrals_.size()) cursor_ = 0;
+bool RecoveryQueue::try_request_turn(Terminal& terminal) {
+  UserState& state = get_state(terminal.user);
+  if (!terminal.is_admitted() || terminal.get_required_rate_bps() > 0)
+    state.phase = TurnPhase::failed;
+  if (state.phase != TurnPhase::untried || !groups_.try_request_turns(terminal)) return false;
+  state.phase = TurnPhase::requested;
+  turn_timeouts_.emplace_back(clock_.get_running_time() + turn_timeout, terminal.user);
+  if (report_lost_links(terminal)) reviews_.request_review(terminal.user, Priority::routine);
+  return true;
+}
+
+void RecoveryQueue::handle_group_grant(GroupGrant grant) {
+  for (const UserId user : grant.users) {
+    TurnPhase& phase = get_state(user).phase;
+    if (phase == TurnPhase::requested) phase = TurnPhase::granted;
   }
-  last_sweep_time_ = deferral_count_ > 0 ? clock_.get_time() : infinite_time;
+  groups_.add_grant(std::move(grant));
+}
+
+void RecoveryQueue::expire_turns() {
+  const Time now = clock_.get_running_time();
+  for (; !turn_timeouts_.empty() && turn_timeouts_.front().first <= now;
+       turn_timeouts_.pop_front()) {
+    const UserId user = turn_timeouts_.front().second;
+    UserState& state = get_state(user);
+    if (state.phase == TurnPhase::granted) {
+      state.phase = TurnPhase::awaits_repeat;
+      turn_timeouts_.emplace_back(now + turn_timeout, user);
+    } else if (state.awaits_turn()) {
+      state.phase = TurnPhase::failed;
+      if (state.is_due) try_recovery(terminals_.get_terminal(user));
+    }
+  }
+}
+
+std::int64_t RecoveryQueue::Cursor::take_due_count(Time now, std::int64_t user_count) {
+  return (now - std::min(std::exchange(last_time, now), now)) * user_count / duration;
+}
+
+void RecoveryQueue::advance_slow_cursor() {
+  const std::int64_t user_count = std::ssize(states_);
+  const std::int64_t due_count = slow_cursor_.take_due_count(clock_.get_time(), user_count);
+  for (std::int64_t count = 0; count < user_count && deferral_count_ > 0; ++count) {
+    if (UserState& state = states_[slow_cursor_.index]; state.deferral != Deferral::none) {
+      const bool is_early = count >= due_count;
+      if (is_early && (state.awaits_turn() || !early_recoveries_.take_tokens(clock_.get_time(), 1)))
+        break;
+      Terminal& terminal =
+          terminals_.get_terminal(terminals_.get_users().get_user(slow_cursor_.index));
+      if (state.awaits_turn() ||
+          (!is_early && !try_cancel_deferral(terminal) && try_request_turn(terminal))) {
+        state.is_due = true;
+      } else if (state.deferral != Deferral::none) {
+        try_recovery(terminal);
+      }
+    }
+    if (++slow_cursor_.index == states_.size()) slow_cursor_.index = 0;
+  }
+}
+
+void RecoveryQueue::request_turns() {
+  const std::int64_t user_count = std::ssize(states_);
+  // After a stall, the slow cursor keeps the deadline, so this one need not catch up.
+  const std::int64_t due_count =
+      std::min(fast_cursor_.take_due_count(clock_.get_time(), user_count),
+               2 * TimerWheel::tick_duration * user_count / turn_sweep_duration);
+  std::vector<UserId> users;
+  for (std::int64_t count = 0; count < due_count; ++count) {
+    const UserState& state = states_[fast_cursor_.index];
+    if (state.deferral != Deferral::none && state.phase == TurnPhase::untried)
+      users.push_back(terminals_.get_users().get_user(fast_cursor_.index));
+    if (++fast_cursor_.index == states_.size()) fast_cursor_.index = 0;
+  }
+  terminals_.visit_terminals(users, [&](Terminal& terminal) {
+    if (!try_cancel_deferral(terminal)) try_request_turn(terminal);
+  });
+}
+
+void RecoveryQueue::start_recoveries() {
+  groups_.record_turns([&](Terminal& terminal) {
+    if (!get_state(terminal.user).awaits_turn()) return;
+    terminal.recovery_time = clock_.get_time();
+    clear_deferral(terminal.user);
+  });
+  expire_turns();
+  advance_slow_cursor();
+  if (deferral_count_ > 0) {
+    request_turns();
+  } else {
+    slow_cursor_.last_time = fast_cursor_.last_time = infinite_time;
+  }
+  groups_.flush_requests();
 }
 
 void RecoveryQueue::defer_recovery(UserId user, Deferral deferral) {
-  Deferral& current = deferrals_[terminals_.get_index(user)];
+  Deferral& current = get_state(user).deferral;
   deferral_count_ += current == Deferral::none;
   current = std::max(current, deferral);
 }
 
 void RecoveryQueue::clear_deferral(UserId user) {
-  deferral_count_ -=
-      std::exchange(deferrals_[terminals_.get_index(user)], Deferral::none) != Deferral::none;
+  deferral_count_ -= std::exchange(get_state(user), {}).deferral != Deferral::none;
 }
 
 /// True if the terminal has started no recovery since the last silence through which it kept
@@ -99,7 +187,12 @@ bool RecoveryQueue::is_unrecovered(const Terminal& terminal, const Link& link) c
 }
 
 void RecoveryQueue::handle_link_end(Terminal& terminal, const Link& link, LinkEndReason reason) {
-  if (is_unrecovered(terminal, link)) defer_recovery(terminal.user, Deferral::definite);
+  // Nodes that fell silent together also time out together.
+  const NodeState& node = nodes_.get_node(link.node);
+  const bool ends_silence = reason == LinkEndReason::map_timeout &&
+                            node.silence_time > std::max(node.return_time, link.start);
+  if (is_unrecovered(terminal, link) || ends_silence)
+    defer_recovery(terminal.user, Deferral::definite);
   const bool is_lost = reason == LinkEndReason::no_signal || reason == LinkEndReason::map_timeout ||
                        reason == LinkEndReason::no_gateway;
   if (!is_lost) {
@@ -135,7 +228,7 @@ void RecoveryQueue::add_lost_node(Terminal& terminal, AccessNodeId node) {
 bool RecoveryQueue::request_recovery(Terminal& terminal) {
   const bool is_deferred =
       terminal.get_required_rate_bps() == 0 &&
-      (congestion_.is_congested() || get_deferral(terminal.user) != Deferral::none);
+      (congestion_.is_congested() || get_state(terminal.user).deferral != Deferral::none);
   if (is_deferred) {
     defer_recovery(terminal.user, Deferral::definite);
   } else {

@@ -1,12 +1,19 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "core/token_bucket.hpp"
 #include "terminal/congestion_monitor.hpp"
+#include "terminal/group_claimer.hpp"
 #include "terminal/terminal_table.hpp"
 
 namespace skylease::terminal {
+
+inline constexpr Duration turn_sweep_duration = 160ms;
+/// The wait for the next batch of requests, and two maps.
+inline constexpr Duration turn_timeout = 3 * epoch_duration;
+static_assert(turn_sweep_duration + 2 * turn_timeout <= recovery_sweep_duration);
 
 /// Starts the recovery of each terminal that has lost a link: at once, or deferred for as long as
 /// its deadline allows.
@@ -14,27 +21,33 @@ namespace skylease::terminal {
 /// A cursor passes all terminals within a fixed time, however many recoveries are deferred. That
 /// bounds both the wait of each recovery and their rate. Consecutive terminals share tiles and
 /// access nodes, so this order also saves signal computations and datagrams.
+///
+/// A faster cursor first requests a turn for each idle terminal, at a small part of the cost of a
+/// claim. A working turn ends the recovery. Otherwise the first cursor's deadline still holds.
 class RecoveryQueue {
  public:
   RecoveryQueue(const HostClock& clock, Radio& radio, TerminalTable& terminals,
-                const NodeTable& nodes, ReviewQueue& reviews, const CongestionMonitor& congestion)
+                const NodeTable& nodes, ReviewQueue& reviews, const CongestionMonitor& congestion,
+                GroupClaimer& groups)
       : clock_(clock),
         radio_(radio),
         terminals_(terminals),
         nodes_(nodes),
         reviews_(reviews),
         congestion_(congestion),
-        deferrals_(terminals.get_users().user_count) {}
+        groups_(groups),
+        states_(terminals.get_users().user_count) {}
 
-  void extend_users(std::uint32_t user_count) { deferrals_.resize(user_count); }
+  void extend_users(std::uint32_t user_count) { states_.resize(user_count); }
   /// Recovers the users that keep their links to the silent `node`. Those with units on it do not
   /// wait for the cursor.
   void add_users(NodeState& node);
   /// Recovers the users that got units from `node_id` during its present silence, and have started
   /// no recovery since. A node without a gateway still grants claims, which ends their recoveries.
   void recover_grants_of_silence(AccessNodeId node_id);
-  /// Advances the cursor. Call it once per tick.
+  /// Advances the cursors. Call it once per tick.
   void start_recoveries();
+  void handle_group_grant(GroupGrant grant);
   /// Starts or defers the recovery that the end of `link` requires. The link is no longer held.
   void handle_link_end(Terminal& terminal, const Link& link, LinkEndReason reason);
   /// Ends the recovery that the units of `link` have served, before a map replaces them. A backlog
@@ -58,7 +71,43 @@ class RecoveryQueue {
     definite
   };
 
-  Deferral get_deferral(UserId user) const { return deferrals_[terminals_.get_index(user)]; }
+  /// The progress of a deferred recovery through a group grant.
+  enum class TurnPhase : std::uint8_t {
+    untried,
+    requested,
+    granted,        ///< A map has named the terminal.
+    awaits_repeat,  ///< That turn has not worked.
+    failed          ///< Also if the terminal is not idle.
+  };
+
+  struct UserState {
+    Deferral deferral = Deferral::none;
+    TurnPhase phase = TurnPhase::untried;
+    bool is_due = false;  ///< The slow cursor has passed while the terminal waited for a turn.
+
+    bool awaits_turn() const { return phase != TurnPhase::untried && phase != TurnPhase::failed; }
+  };
+
+  /// Passes all users within `duration`.
+  struct Cursor {
+    /// Returns the number of users that have become due since the last call.
+    std::int64_t take_due_count(Time now, std::int64_t user_count);
+
+    Duration duration{};
+    std::uint32_t index = 0;
+    Time last_time = infinite_time;
+  };
+
+  UserState& get_state(UserId user) { return states_[terminals_.get_index(user)]; }
+  /// Ends a deferral that the terminal no longer needs, and then returns true.
+  bool try_cancel_deferral(const Terminal& terminal);
+  /// Returns true if the terminal now waits for a turn.
+  bool try_request_turn(Terminal& terminal);
+  void request_turns();
+  void expire_turns();
+  void advance_slow_cursor();
+  /// Returns true if it has made a report due, for a link that has not returned meanwhile.
+  bool report_lost_links(Terminal& terminal);
   void defer_recovery(UserId user, Deferral deferral);
   void clear_deferral(UserId user);
   bool is_unrecovered(const Terminal& terminal, const Link& link) const;
@@ -76,11 +125,13 @@ class RecoveryQueue {
   const NodeTable& nodes_;
   ReviewQueue& reviews_;
   const CongestionMonitor& congestion_;
-  std::vector<Deferral> deferrals_;
-  std::size_t deferral_count_ = 0;  ///< Of the elements of `deferrals_` other than `none`.
+  GroupClaimer& groups_;
+  std::vector<UserState> states_;
+  std::size_t deferral_count_ = 0;  ///< Of the elements of `states_` that have a deferral.
   std::uint64_t lost_link_count_ = 0;
-  std::size_t cursor_ = 0;
-  Time last_sweep_time_ = infinite_time;
+  Cursor slow_cursor_{recovery_sweep_duration};
+  Cursor fast_cursor_{turn_sweep_duration};
+  std::deque<std::pair<Time, UserId>> turn_timeouts_;  ///< In running time, ascending.
   TokenBucket early_recoveries_{congestion_.get_limits().early_recoveries};
   TokenBucket loss_reports_{congestion_.get_limits().loss_reports};
 };

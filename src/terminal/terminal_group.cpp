@@ -65,7 +65,8 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
       nodes_(network.get_access_node_count()),
       assessor_(clock_, radio, nodes_),
       recorder_(context, nodes_),
-      recoveries_(clock_, radio, terminals_, nodes_, reviews_, congestion_),
+      groups_(clock_, radio, terminals_, nodes_, sender_, context),
+      recoveries_(clock_, radio, terminals_, nodes_, reviews_, congestion_, groups_),
       links_(clock_, radio, terminals_, nodes_, reviews_, congestion_, recorder_, recoveries_),
       admissions_(network, radio, context, clock_, reviews_, changes_),
       reporter_(clock_, radio, nodes_, reviews_, admissions_),
@@ -175,7 +176,8 @@ void TerminalGroup::update_demand(Terminal& terminal) {
 std::vector<HeldLink> TerminalGroup::get_links(UserId user) const {
   std::vector<HeldLink> links;
   for (const Link& link : get_terminal(user).links) {
-    if (link.held) links.push_back({link.node, link.grant});
+    if (link.held)
+      links.push_back({link.node, groups_.find_turn(user, link.node).value_or(link.grant)});
   }
   return links;
 }
@@ -459,6 +461,7 @@ Metrics TerminalGroup::get_metrics() const {
                      {"reviews_total", review_count_},
                      {"searches_total", floor_searcher_.get_search_count()},
                      {"restores_total", claims_.get_claim_count()},
+                     {"group_restores_total", groups_.get_request_count()},
                      {"suspensions_total", floor_claimer_.get_suspension_count()},
                      {"lost_links_total", recoveries_.get_lost_link_count()},
                      {"stall_seconds_total", to_seconds(clock_.get_stall_duration())},

@@ -156,6 +156,7 @@ class TerminalGroup : public Node {
   NodeTable nodes_;
   LinkAssessor assessor_;
   LinkRecorder recorder_;
+  GroupClaimer groups_;
   RecoveryQueue recoveries_;
   LinkTable links_;
   AdmissionClient admissions_;

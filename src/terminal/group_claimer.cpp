@@ -1,0 +1,122 @@
+#include "terminal/group_claimer.hpp"
+
+#include <algorithm>
+#include <bit>
+
+#include "core/work.hpp"
+#include "protocol/user_group.hpp"
+
+namespace skylease::terminal {
+namespace {
+
+/// Both turns lie within this many epochs of a request, unless they wait for units.
+constexpr Epoch turn_horizon_epochs = 3 + grant_confirmation_epochs;
+
+bool is_renewing(const NodeState& node) { return node.is_announcing() && !node.is_suspected(); }
+
+}  // namespace
+
+std::optional<BeamIndex> GroupClaimer::find_lasting_beam(UserId user, AccessNodeId node) const {
+  const Epoch epoch = clock_.get_current_epoch();
+  for (unsigned mask = radio_.get_beams(user, node, epoch + 1); mask != 0; mask &= mask - 1) {
+    const auto beam = static_cast<BeamIndex>(std::countr_zero(mask));
+    if (radio_.get_lowest_cqi(user, node, beam, epoch + 1, epoch + turn_horizon_epochs) >=
+        group_cqi)
+      return beam;
+  }
+  return std::nullopt;
+}
+
+bool GroupClaimer::try_request_turns(const Terminal& terminal) {
+  // Users start at different links, to spread the turns over the nodes.
+  for (std::size_t offset = 0; offset < terminal.links.size(); ++offset) {
+    const Link& link = terminal.links[(to_index(terminal.user) + offset) % terminal.links.size()];
+    if (!link.held || link.has_units() || !is_renewing(nodes_.get_node(link.node))) continue;
+    const std::optional<BeamIndex> beam = find_lasting_beam(terminal.user, link.node);
+    if (!beam) continue;
+    if (requests_.empty()) next_flush_ = get_next_uplink_instant(clock_.get_time() - 1us);
+    requests_[link.node][*beam].push_back(terminal.user);
+    ++request_count_;
+    charge_work(Work::group_member);
+    return true;
+  }
+  return false;
+}
+
+void GroupClaimer::flush_requests() {
+  if (clock_.get_time() < next_flush_) return;
+  for (auto& [node, beams] : std::exchange(requests_, {})) {
+    wire::Message message;
+    std::size_t byte_count = 0;
+    for (auto& [beam, users] : beams) {
+      std::ranges::sort(users);
+      users.erase(std::ranges::unique(users).begin(), users.end());
+      for (std::span<const UserId> rest = users; !rest.empty();) {
+        const std::size_t user_count = std::min(rest.size(), max_group_user_count);
+        wire::UserGroup group = encode_group(beam, rest.first(user_count));
+        rest = rest.subspan(user_count);
+        const std::size_t group_bytes = group.ByteSizeLong() + max_field_overhead_bytes;
+        if (byte_count + group_bytes > row_budget_bytes) {
+          sender_.send_message(node, std::exchange(message, {}));
+          byte_count = 0;
+        }
+        byte_count += group_bytes;
+        *message.mutable_group_request()->add_groups() = std::move(group);
+      }
+    }
+    sender_.send_message(node, message);
+  }
+}
+
+void GroupClaimer::add_grant(GroupGrant grant) {
+  grants_[grant.first_row.version].grants.push_back(std::move(grant));
+}
+
+void GroupClaimer::record_turns(const std::function<void(Terminal&)>& on_working_turn) {
+  if (grants_.empty()) return;
+  const Time slice_end = clock_.read_precise_time() + max_slice_duration;
+  const Epoch epoch = clock_.get_current_epoch();
+  for (auto entry = grants_.begin(); entry != grants_.end() && entry->first <= epoch;) {
+    auto& [grants, recorded_count] = entry->second;
+    while (recorded_count < grants.size()) {
+      if (clock_.read_precise_time() >= slice_end) return;
+      record_grant(grants[recorded_count++], on_working_turn);
+    }
+    entry = entry->first < epoch ? grants_.erase(entry) : std::next(entry);
+  }
+}
+
+void GroupClaimer::record_grant(const GroupGrant& grant,
+                                const std::function<void(Terminal&)>& on_working_turn) {
+  charge_work(Work::group_member, grant.users.size());
+  GrantRecord row = grant.first_row;
+  const Epoch epoch = clock_.get_current_epoch();
+  // An older turn can precede the drop that a terminal now recovers from.
+  const bool can_work = row.version + 1 >= epoch && is_renewing(nodes_.get_node(row.access_node));
+  terminals_.visit_terminals(grant.users, [&](Terminal& terminal) {
+    const Link* link = terminal.find_link(row.access_node);
+    row.user = terminal.user;
+    row.adopted = grant.first_row.adopted && link && link->held &&
+                  link->start <= get_epoch_start(row.version);
+    context_.get_history().add_record(row);
+    ++row.units.first_unit;
+    if (row.adopted && can_work &&
+        radio_.get_cqi(row.user, row.access_node, to_beam_mask(row.beam), epoch) >= group_cqi)
+      on_working_turn(terminal);
+  });
+}
+
+std::optional<Grant> GroupClaimer::find_turn(UserId user, AccessNodeId node) const {
+  const auto entry = grants_.find(clock_.get_current_epoch());
+  if (entry == grants_.end()) return std::nullopt;
+  for (const auto& [row, users] : entry->second.grants) {
+    if (row.access_node != node || !row.adopted) continue;
+    const auto member = std::ranges::lower_bound(users, user);
+    if (member == users.end() || *member != user) continue;
+    const auto unit = static_cast<std::uint16_t>(row.units.first_unit + (member - users.begin()));
+    return Grant{user, row.region, row.beam, group_cqi, row.origin, 1, {{unit, 1}}};
+  }
+  return std::nullopt;
+}
+
+}  // namespace skylease::terminal

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "terminal/message_sender.hpp"
+#include "terminal/node_table.hpp"
+#include "terminal/terminal_table.hpp"
+
+namespace skylease::terminal {
+
+/// A decoded `wire::GroupGrant`.
+struct GroupGrant {
+  /// The history row of the first user. Each further user has the next unit.
+  GrantRecord first_row;
+  std::vector<UserId> users;  ///< Ascending.
+};
+
+/// Claims *turns* for idle terminals: one unit for one epoch on a standby link. One row of a
+/// request or map names many users, and a turn changes no link and causes no review.
+class GroupClaimer {
+ public:
+  GroupClaimer(const HostClock& clock, Radio& radio, TerminalTable& terminals,
+               const NodeTable& nodes, const MessageSender& sender, NodeContext& context)
+      : clock_(clock),
+        radio_(radio),
+        terminals_(terminals),
+        nodes_(nodes),
+        sender_(sender),
+        context_(context) {}
+
+  /// Queues a request. Returns false if the terminal holds no standby that can carry its turns.
+  bool try_request_turns(const Terminal& terminal);
+  /// Sends the queued requests, once per epoch.
+  void flush_requests();
+  /// Keeps `grant` until its epoch has begun.
+  void add_grant(GroupGrant grant);
+  /// Records the turns whose epoch has begun, for the time of one slice. Calls `on_working_turn`
+  /// for each that works.
+  void record_turns(const std::function<void(Terminal&)>& on_working_turn);
+  /// Returns the turn that `user` has on `node` in the current epoch.
+  std::optional<Grant> find_turn(UserId user, AccessNodeId node) const;
+  std::uint64_t get_request_count() const { return request_count_; }
+
+ private:
+  struct EpochGrants {
+    std::vector<GroupGrant> grants;
+    std::size_t recorded_count = 0;
+  };
+
+  std::optional<BeamIndex> find_lasting_beam(UserId user, AccessNodeId node) const;
+  void record_grant(const GroupGrant& grant, const std::function<void(Terminal&)>& on_working_turn);
+
+  const HostClock& clock_;
+  Radio& radio_;
+  TerminalTable& terminals_;
+  const NodeTable& nodes_;
+  const MessageSender& sender_;
+  NodeContext& context_;
+  std::map<AccessNodeId, std::map<BeamIndex, std::vector<UserId>>> requests_;
+  Time next_flush_ = initial_time;
+  std::map<Epoch, EpochGrants> grants_;
+  std::uint64_t request_count_ = 0;
+};
+
+}  // namespace skylease::terminal
