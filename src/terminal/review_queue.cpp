@@ -5,6 +5,8 @@ namespace {
 
 /// Of the turns that minimums leave, routine reviews get one in this many during a backlog.
 constexpr unsigned routine_turn_interval = 8;
+/// Likewise for the reviews with a deadline, against recoveries.
+constexpr unsigned deadline_turn_interval = 4;
 /// A terminal without a link notices that after this time, reports it, and claims a standby.
 constexpr Duration link_check_delay = 500ms;
 static_assert(fits_deadline(link_check_delay + 2 * underserved_interval + max_leader_backlog +
@@ -14,6 +16,7 @@ static_assert(fits_deadline(link_check_delay + 2 * underserved_interval + max_le
 ReviewClass get_lowest_class(const Terminal& terminal) {
   if (terminal.is_admitted() && terminal.admission.terms.min_rate_bps > 0)
     return ReviewClass::minimum;
+  if (terminal.recovery_epoch && !terminal.had_recovery_grant) return ReviewClass::recovery;
   const bool awaits_link =
       terminal.report.underserved && std::ranges::none_of(terminal.links, &Link::held);
   return terminal.recovery_epoch || awaits_link ? ReviewClass::deadline : ReviewClass::routine;
@@ -63,11 +66,13 @@ void ReviewQueue::enqueue_due_users(Time now) {
 
 ReviewClass ReviewQueue::choose_class() {
   using enum ReviewClass;
-  const bool has_others = has_due_users(deadline) || has_due_users(routine);
+  const bool has_others =
+      has_due_users(recovery) || has_due_users(deadline) || has_due_users(routine);
   if (has_due_users(minimum) && (!has_others || last_class_ != minimum)) return minimum;
-  const bool is_routine_turn = ++turn_count_ % routine_turn_interval == 0;
-  return !has_due_users(deadline) || (is_routine_turn && has_due_users(routine)) ? routine
-                                                                                 : deadline;
+  if (++turn_count_ % routine_turn_interval == 0 && has_due_users(routine)) return routine;
+  if (turn_count_ % deadline_turn_interval == 1 && has_due_users(deadline)) return deadline;
+  if (has_due_users(recovery)) return recovery;
+  return has_due_users(deadline) ? deadline : routine;
 }
 
 std::optional<UserId> ReviewQueue::pop_due_user(Time now) {
@@ -89,7 +94,8 @@ std::optional<UserId> ReviewQueue::pop_due_user(Time now) {
 
 Duration ReviewQueue::get_delay(Time now) const {
   Time oldest_time = now;
-  for (const ReviewClass review_class : {ReviewClass::minimum, ReviewClass::deadline}) {
+  for (const ReviewClass review_class :
+       {ReviewClass::minimum, ReviewClass::recovery, ReviewClass::deadline}) {
     if (has_due_users(review_class))
       oldest_time = std::min(oldest_time, queues_[to_index(review_class)].front().time);
   }

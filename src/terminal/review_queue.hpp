@@ -16,7 +16,8 @@ namespace skylease::terminal {
 /// Each class has its own queue, so that a backlog of one does not delay the classes before it.
 enum class ReviewClass : std::uint8_t {
   minimum,   ///< Any review of an admitted minimum. These get half of the turns.
-  deadline,  ///< A promise depends on it: a link can have ended, or the terminal is replacing one.
+  recovery,  ///< Any review of a terminal that has lost a link and waits for a grant.
+  deadline,  ///< A promise depends on it: a link can have ended, or the terminal has none.
   routine,   ///< It follows a change of demand or grants, or belongs to a newcomer.
   none
 };

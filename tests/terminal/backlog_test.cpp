@@ -184,6 +184,22 @@ TEST_F(RoutineBacklogTest, RecoveryEndsAlthoughNoReviewSeesItsUnit) {
   EXPECT_FALSE(group.get_terminal(last_user).recovery_epoch);
 }
 
+TEST_F(RoutineBacklogTest, RecoveryIsNotReviewedBehindOtherDeadlines) {
+  admit_users(user_count);
+  send_map(1, 11, {{{last_user}}});
+  send_map(0, 11);
+  renew_links({0}, 12, 14);
+  ASSERT_TRUE(group.get_terminal(last_user).recovery_epoch);
+  std::vector<UserId> reviewed_users;
+  group.set_review_observer(
+      [&](const Terminal& terminal) { reviewed_users.push_back(terminal.user); });
+  for (std::uint32_t index = 0; index < user_count; ++index)
+    group.request_review(to_id<UserId>(index));
+  run_until(context.now + 5ms);
+  ASSERT_GE(reviewed_users.size(), user_count);
+  EXPECT_THAT(std::span(reviewed_users).first(2), testing::Contains(last_user));
+}
+
 TEST_F(RoutineBacklogTest, ReleaseIsSentAheadOfRoutineReviews) {
   admit_users(user_count);
   start_backlog();
