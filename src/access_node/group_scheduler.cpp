@@ -88,9 +88,12 @@ void GroupScheduler::reserve_units() {
   due_turns_.erase(std::ranges::unique(due_turns_, {}, &Turn::user).begin(), due_turns_.end());
   std::array<int, beams_per_satellite> turn_counts{};
   for (const Turn& turn : due_turns_) ++turn_counts[turn.beam];
+  const bool has_repeats = !std::ranges::all_of(repeats_, &std::vector<Turn>::empty);
   for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
-    links_.reserve_turn_units(
-        beam, std::clamp(links_.get_floors().get_free_units(beam) / 2, 0, turn_counts[beam]));
+    int& count = reserved_counts_[beam];
+    count = std::clamp(links_.get_floors().get_free_units(beam) / 2, 0,
+                       std::max(turn_counts[beam], has_repeats ? count : 0));
+    links_.reserve_turn_units(beam, count);
   }
 }
 

@@ -50,6 +50,8 @@ class GroupScheduler {
   /// A ring by map. The element at `repeat_index_` is due next.
   std::array<std::vector<Turn>, grant_confirmation_epochs> repeats_;
   std::size_t repeat_index_ = 0;
+  /// By beam. Each change moves many shares, so the count falls only after the last repeat.
+  std::array<int, beams_per_satellite> reserved_counts_{};
   std::uint64_t turn_count_ = 0;
 };
 
