@@ -223,6 +223,9 @@ void AdmissionClient::resume_terminal(Terminal& terminal) {
     admission.token_renewal_time =
         clock_.get_time() + Duration(context_.draw_random() % restart_renewal_spread.count());
   }
+  // The acknowledgement of an undecided request can still arrive. Its floor needs its token.
+  const std::optional<std::uint32_t> undecided_sequence =
+      admission.phase == Phase::requesting ? std::optional(admission.sequence) : std::nullopt;
   if (terminal.is_admitted() && !admission.is_changing) {
     admission.committed_mask = 1;
   } else if (admission.is_managed) {
@@ -241,8 +244,9 @@ void AdmissionClient::resume_terminal(Terminal& terminal) {
     if (admission.phase == Phase::inactive) return;
     if (terminal.is_active() || admission.is_bound) admission.next_transmission = clock_.get_time();
   }
-  admission.min_valid_sequence =
-      admission.get_token() ? admission.token.sequence : admission.sequence;
+  admission.min_valid_sequence = admission.get_token()
+                                     ? admission.token.sequence
+                                     : undecided_sequence.value_or(admission.sequence);
   changes_.mark_changed(terminal.user);
   terminal.mark_changed(Priority::routine);
   reviews_.request_review(terminal.user, Priority::routine);

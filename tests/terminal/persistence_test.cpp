@@ -84,6 +84,16 @@ TEST_F(Restart, UndecidedRequestGetsATimeoutThatIsNoRefusal) {
   EXPECT_EQ(requests.at(0).row.sequence, sequence);
 }
 
+TEST_F(Restart, AcknowledgementOfTheUndecidedRequestGivesItsToken) {
+  constexpr ServiceTerms terms{.min_rate_bps = 256'000};
+  group.assume_request(user, terms, TileId{0});
+  group.complete_restart();
+  run_until(50ms);
+  send_answer({.user = user, .sequence = 1, .terms = terms});
+  EXPECT_TRUE(group.get_terminal(user).is_admitted());
+  EXPECT_TRUE(group.get_terminal(user).get_token());
+}
+
 TEST_F(Restart, JoinsNoSessionThatBeganBeforeIt) {
   run_until(get_map_time(5));
   sessions[0].make_map(5, {});
