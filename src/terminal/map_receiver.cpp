@@ -158,6 +158,7 @@ void MapReceiver::handle_silence(Session& session) {
   session.previous_silence_time = node.silence_time;
   node.has_caused_recoveries = true;
   recoveries_.add_users(node);
+  links_.recover_removed_links(node);
 }
 
 void MapReceiver::handle_overdue_gateway(Session& session) {
