@@ -94,9 +94,14 @@ void Reporter::update_recovery(Terminal& terminal, const Assessment& assessment)
       std::ranges::any_of(terminal.links, is_recovery_unit)) {
     return terminal.recovery_epoch.reset();
   }
-  // A unit that waiting minimums could use is not held for a confirmation.
+  // A unit that waiting minimums could use is not held for a confirmation, because its node reports
+  // short cuts. One that has just returned has not begun to detect them.
+  const auto has_just_returned = [&](const Link& link) {
+    return link.has_units() &&
+           clock_.get_time() < nodes_.get_node(link.node).resumption_time + shortage_probe_timeout;
+  };
   if (has_grant && !std::exchange(terminal.had_recovery_grant, true) &&
-      !terminal.has_contended_floor()) {
+      (!terminal.has_contended_floor() || std::ranges::any_of(terminal.links, has_just_returned))) {
     terminal.recovery_epoch = epoch + grant_confirmation_epochs;
     reviews_.schedule_review(terminal.user, get_epoch_start(*terminal.recovery_epoch));
   } else if (has_grant || (terminal.had_recovery_grant &&
