@@ -23,7 +23,7 @@ constexpr std::size_t max_tracked_round_count = 16;
 
 constexpr std::size_t later_search_probe_count = 4;
 /// After a stall, or when maps are advanced, rounds of probes are closer than an epoch. Those that
-/// count as silence must leave time for a reply.
+/// count as silence must leave time for a reply, unless the node has had none since it slept.
 constexpr Duration min_count_interval = max_round_trip / failover_epochs;
 
 }  // namespace
@@ -37,7 +37,7 @@ GatewayPaths::GatewayPaths(const Identity& self, EpochClock& clock)
 
 void GatewayPaths::send_probes(bool samples_clock) {
   probing_ = true;
-  if (const Time now = self_.context.get_time(); now >= next_count_time_) {
+  if (const Time now = self_.context.get_time(); now >= next_count_time_ || !active_confirmed_) {
     next_count_time_ = now + min_count_interval;
     active_silence_.count_epoch();
     total_silence_.count_epoch();
@@ -83,6 +83,8 @@ void GatewayPaths::send_probes(bool samples_clock) {
     gateways = {active_};
   }
   const bool is_redundant = suspects_active && is_connected() && !is_overloaded();
+  redundancy_start_ =
+      is_redundant ? std::min(redundancy_start_, self_.context.get_time()) : infinite_time;
   const std::size_t probe_count = std::max(gateways.size(), is_redundant ? lossy_probe_count : 0);
   for (std::size_t index = 0; index < probe_count; ++index) {
     clock_.request_time(to_address(*gateways.nth(index % gateways.size())));
@@ -130,13 +132,19 @@ void GatewayPaths::detect_past_cut(Duration round_trip, Time gateway_time) {
       unanswered_rounds_.size() >= cut_round_count &&
       now - unanswered_rounds_.front() > max_round_trip &&
       gateway_time > last_gateway_time_ + min_disconnect_epochs * epoch_duration;
+  // A relay that holds all datagrams loses none. Reordering does not delay two whole rounds.
+  const bool were_held =
+      !unanswered_rounds_.empty() && unanswered_rounds_.front() >= redundancy_start_ &&
+      now - self_.context.get_input_delay() - unanswered_rounds_.front() - 2 * epoch_duration >=
+          min_round_trip_;
   last_gateway_time_ = std::min(std::max(last_gateway_time_, gateway_time), clock_.get_time());
   const std::size_t round_count =
       std::erase_if(unanswered_rounds_, [&](Time sent) { return sent <= now - round_trip; });
   const bool was_silent = total_silence_.get_count() >= failover_epochs &&
                           now - last_reply_time_ > min_disconnect_epochs * epoch_duration;
   has_unannounced_cut_ |=
-      (round_count > cut_round_count || was_silent || were_paused) && !is_reply_overdue();
+      (round_count > cut_round_count || was_silent || were_paused || were_held) &&
+      !is_reply_overdue();
   last_reply_time_ = now;
 }
 

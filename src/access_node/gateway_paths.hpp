@@ -92,7 +92,8 @@ class GatewayPaths {
   std::vector<Time> unanswered_rounds_;
   Time newest_answered_probe_ = Time::min();  ///< When it was sent.
   Time last_reply_time_{};
-  Time liveness_time_{};  ///< When a reply last reset `total_silence_`.
+  Time liveness_time_{};                   ///< When a reply last reset `total_silence_`.
+  Time redundancy_start_ = infinite_time;  ///< Since when every round has had redundant probes.
   Time last_gateway_time_ = infinite_time;
   bool has_unannounced_cut_ = false;
   bool announces_past_cut_ = false;
