@@ -1,6 +1,7 @@
 #include "access_node/node_fixture.hpp"
 
 #include "access_node/access_node.hpp"
+#include "protocol/user_group.hpp"
 #include "support/test_network.hpp"
 
 namespace skylease {
@@ -153,6 +154,16 @@ void AccessNodeTest::apply_map(ScriptedHost& host, const wire::GrantMap& map) {
   for (const Grant& row : grants.value()) {
     if (const std::optional<Grant> grant = host.assembler.add_row(row))
       host.grants[row.user] = *grant;
+  }
+  for (const wire::GroupGrant& row : map.group_grants()) {
+    const std::vector<UserId> users = decode_group(row.group()).value();
+    Grant turn{.beam = static_cast<BeamIndex>(row.group().beam()),
+               .ranges = {{static_cast<std::uint16_t>(row.first_unit()), 1}}};
+    for (const UserId user : users) {
+      turn.user = user;
+      renewals_.emplace(map.epoch(), turn);
+      ++turn.ranges[0].first_unit;
+    }
   }
   if (!map.complete() || map.no_gateway()) return;
   for (const auto& [user, grant] : host.grants) renewals_.emplace(map.epoch(), grant);

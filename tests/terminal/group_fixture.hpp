@@ -199,6 +199,7 @@ class GroupFixture : public testing::Test {
   std::vector<Transmission<Claim>> claims;
   std::vector<Transmission<Claim>> revoked_modulations;  ///< These are not in `claims`.
   int claim_request_count = 0;
+  std::vector<Transmission<wire::UserGroup>> group_requests;
   std::vector<wire::MapSegment> map_replies;
 
  private:
@@ -219,6 +220,7 @@ class GroupFixture : public testing::Test {
     };
     append_rows(reports, decoded.reports);
     append_rows(requests, decoded.requests);
+    append_rows(group_requests, decoded.message.group_request().groups());
     for (const Claim& claim : decoded.claims) {
       const bool revokes_modulation = claim.kind == ClaimKind::revocation && claim.floor.cqi > 0;
       append_rows(revokes_modulation ? revoked_modulations : claims, std::array{claim});

@@ -1,6 +1,7 @@
 #include <set>
 
 #include "core/timing.hpp"
+#include "protocol/user_group.hpp"
 #include "terminal/group_fixture.hpp"
 
 namespace skylease::terminal {
@@ -35,6 +36,29 @@ class RecoveryQueueTest : public GroupFixture {
     return user_count;
   }
 
+  /// Sends the maps of `epoch` with a turn for each user of the requests since the last call.
+  void send_turns(Epoch epoch, Duration delay = {}) {
+    run_until(get_map_time(epoch) + delay);
+    std::array<MapContent, node_count> maps;
+    std::array<std::uint32_t, node_count> unit_counts{};
+    for (const auto& request : std::exchange(group_requests, {})) {
+      wire::GroupGrant& row = maps[to_index(request.node)].group_grants.emplace_back();
+      *row.mutable_group() = request.row;
+      row.set_first_unit(unit_counts[to_index(request.node)]);
+      unit_counts[to_index(request.node)] += request.row.user_deltas_size();
+    }
+    for (const int node_index : all_nodes)
+      deliver_message(sessions[node_index].make_map(epoch, maps[node_index]));
+  }
+
+  std::set<UserId> list_users_with_turns() const {
+    std::set<UserId> users;
+    for (const GrantRecord& row : context.grants) {
+      if (row.adopted && row.units.unit_count == 1) users.insert(row.user);
+    }
+    return users;
+  }
+
   const std::vector<int> all_nodes{0, 1, 2, 3};
 };
 
@@ -52,6 +76,36 @@ TEST_F(RecoveryQueueTest, StartsAllRecoveriesOnceMapsAreOnTime) {
   renew_links(all_nodes, 7, 4 + get_epoch(recovery_sweep_duration));
   EXPECT_EQ(count_recovering_users(), idle_user_count);
   EXPECT_THAT(context.links, testing::IsEmpty());
+}
+
+TEST_F(RecoveryQueueTest, TurnsReplaceTheClaimsOfMostIdleUsers) {
+  for (Epoch epoch = 7; epoch <= 25; ++epoch) send_turns(epoch);
+  const std::set<UserId> served_users = list_users_with_turns();
+  EXPECT_GT(served_users.size(), idle_user_count * 3 / 4);
+  for (std::uint32_t index = 0; index < idle_user_count; ++index) {
+    ASSERT_TRUE(served_users.contains(UserId{index}) ||
+                group.get_terminal(UserId{index}).recovery_epoch);
+  }
+  EXPECT_LT(count_recovering_users(), idle_user_count / 4);
+}
+
+TEST_F(RecoveryQueueTest, LateTurnEndsNoRecovery) {
+  for (Epoch epoch = 7; epoch <= 16; ++epoch) send_turns(epoch, 35ms);
+  EXPECT_THAT(context.grants, testing::Not(testing::IsEmpty()));
+  EXPECT_THAT(list_users_with_turns(), testing::IsEmpty());
+  EXPECT_EQ(count_recovering_users(), idle_user_count);
+}
+
+TEST_F(RecoveryQueueTest, LinkHasItsTurnInThatEpochOnly) {
+  renew_links(all_nodes, 7, 7);
+  run_until(get_map_time(8));
+  const UserId id = decode_group(group_requests.at(0).row).value().at(2);
+  send_turns(8);
+  EXPECT_THAT(group.get_links(id).at(0).grant.ranges, testing::IsEmpty());
+  run_until(get_epoch_start(8));
+  EXPECT_THAT(group.get_links(id).at(0).grant.ranges, testing::ElementsAre(UnitRange{2, 1}));
+  run_until(get_epoch_start(9));
+  EXPECT_THAT(group.get_links(id).at(0).grant.ranges, testing::IsEmpty());
 }
 
 TEST_F(RecoveryQueueTest, RecoversAllUsersOfAFailedNodeBeforeTheExtendedTimeout) {

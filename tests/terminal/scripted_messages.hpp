@@ -32,6 +32,7 @@ struct MapContent {
   bool probe_missed = false;
   std::size_t first_range = 0;  ///< Of each grant's row.
   bool was_interrupted = false;
+  std::vector<wire::GroupGrant> group_grants;
 };
 
 /// The sending end of one session of grant maps.
@@ -48,6 +49,7 @@ struct MapSession {
     for (const Grant& grant : content.grants)
       append_grant(*map.mutable_grants(), grant, content.first_range);
     for (const UserId user : content.removed_users) map.add_removed_users(to_index(user));
+    map.mutable_group_grants()->Add(content.group_grants.begin(), content.group_grants.end());
     map.add_terms()->set_term(content.term);
     map.set_complete(content.complete);
     map.set_no_gateway(content.no_gateway);
