@@ -29,6 +29,18 @@ class BacklogTest : public GroupFixture {
     renew_links({0}, 2, 10);
   }
 
+  /// Makes all users due with a deadline, and returns them in the order of their reviews.
+  std::vector<UserId> review_all_users() {
+    std::vector<UserId> reviewed_users;
+    group.set_review_observer(
+        [&](const Terminal& terminal) { reviewed_users.push_back(terminal.user); });
+    for (std::uint32_t index = 0; index < user_count; ++index)
+      group.request_review(to_id<UserId>(index));
+    run_until(context.now + 5ms);
+    group.set_review_observer({});
+    return reviewed_users;
+  }
+
   double get_search_count() const { return group.get_metrics().at("searches_total"); }
 };
 
@@ -66,12 +78,7 @@ TEST_F(BacklogTest, HighestWaitersClaimFreedUnitsAtOnce) {
 
 TEST_F(BacklogTest, MinimumIsNotReviewedBehindIdleUsers) {
   admit_users(user_count - 1);
-  std::vector<UserId> reviewed_users;
-  group.set_review_observer(
-      [&](const Terminal& terminal) { reviewed_users.push_back(terminal.user); });
-  for (std::uint32_t index = 0; index < user_count; ++index)
-    group.request_review(to_id<UserId>(index));
-  run_until(context.now + 5ms);
+  const std::vector<UserId> reviewed_users = review_all_users();
   ASSERT_GE(reviewed_users.size(), user_count);
   EXPECT_THAT(std::span(reviewed_users).first(2), testing::Contains(UserId{user_count - 1}));
 }
@@ -190,12 +197,7 @@ TEST_F(RoutineBacklogTest, RecoveryIsNotReviewedBehindOtherDeadlines) {
   send_map(0, 11);
   renew_links({0}, 12, 14);
   ASSERT_TRUE(group.get_terminal(last_user).recovery_epoch);
-  std::vector<UserId> reviewed_users;
-  group.set_review_observer(
-      [&](const Terminal& terminal) { reviewed_users.push_back(terminal.user); });
-  for (std::uint32_t index = 0; index < user_count; ++index)
-    group.request_review(to_id<UserId>(index));
-  run_until(context.now + 5ms);
+  const std::vector<UserId> reviewed_users = review_all_users();
   ASSERT_GE(reviewed_users.size(), user_count);
   EXPECT_THAT(std::span(reviewed_users).first(2), testing::Contains(last_user));
 }
