@@ -71,8 +71,8 @@ bool GroupScheduler::handle_request(TerminalHostId host, const wire::GroupReques
       due_turns_.resize(previous_count);
       return false;
     }
-    // A node without links can be asleep, and would never drop the turns.
-    if (links_.get_placement().get_link_count() == 0) continue;
+    // A node without links can be asleep, and a rate limit does not count turns.
+    if (links_.get_placement().get_link_count() == 0 || links_.get_limiter()) continue;
     for (const UserId user : *users)
       due_turns_.push_back({user, static_cast<BeamIndex>(group.beam())});
   }
