@@ -12,6 +12,8 @@ namespace skylease::terminal {
 namespace {
 
 constexpr int arrival_smoothing_divisor = 8;
+/// Most users of a node are idle, and their turns cost this much less than claims.
+constexpr int turns_per_claim = 8;
 
 bool is_overdue(const NodeState& node) { return node.is_serving() && node.map_overdue; }
 
@@ -177,7 +179,9 @@ void MapReceiver::end_silence(Session& session) {
   node.return_time = clock_.get_time();
   if (unserved_epochs == 0 ||
       (session.expected_lateness && unserved_epochs <= max_stall_epochs &&
-       !stall_recoveries_.take_tokens(clock_.get_time(), std::ssize(node.users)))) {
+       !stall_recoveries_.take_tokens(
+           clock_.get_time(),
+           std::ssize(node.users_with_units) + std::ssize(node.users) / turns_per_claim))) {
     node.silence_time = session.previous_silence_time;
   }
 }
