@@ -31,9 +31,10 @@ void FloorRates::count_floors(const Rank& rank, Floor held, Floor requested, boo
   }
 }
 
-bool FloorRates::can_keep(Floor held, Floor floor) const {
+bool FloorRates::can_keep(FloorKind kind, Floor held, Floor floor) const {
   const std::int64_t added_bps = get_floor_bps(floor) - get_floor_bps(held);
-  return added_bps <= 0 || held_bps_ + added_bps <= expected_bps;
+  return added_bps <= 0 ||
+         held_bps_ + added_bps <= (kind == FloorKind::first_unit ? expected_bps : secured_bps);
 }
 
 bool FloorRates::can_obtain(const Rank& rank, std::int64_t rate_bps, bool may_preempt) const {

@@ -22,9 +22,9 @@ class FloorRates {
   std::int64_t get_first_unit_bps() const { return first_unit_bps_; }
   /// Negative while a preemption is pending.
   std::int64_t get_free_bps() const { return capacity_bps - total_bps_; }
-  /// True if the expected budget carries the held floors with `floor` in place of `held`. A floor
+  /// True if the secured budget carries the held floors with `floor` in place of `held`. A floor
   /// that only the present budget carries would soon be preempted.
-  bool can_keep(Floor held, Floor floor) const;
+  bool can_keep(FloorKind kind, Floor held, Floor floor) const;
   /// True if a floor of `rank` can grow by `rate_bps`.
   bool can_obtain(const Rank& rank, std::int64_t rate_bps, bool may_preempt) const;
   /// Returns the users that remain if whole floors are kept, in descending order of rank, while
@@ -34,8 +34,9 @@ class FloorRates {
 
   /// What floors can get, though possibly only after leases of other nodes have expired.
   std::int64_t capacity_bps = unlimited_bps;
-  /// See `RateBudget::expected_bps`.
+  /// See `RateBudget`, like the next.
   std::int64_t expected_bps = unlimited_bps;
+  std::int64_t secured_bps = unlimited_bps;
 
  private:
   struct Rates {

@@ -237,7 +237,7 @@ std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& pla
     const int added_units = placement.count_added_units(entry.rank.user, entry.requested);
     const bool may_preempt = room->is_reassignable && epoch >= entry.preemption_epoch;
     if (added_units > std::max(room->available_units, 0) && !may_preempt) continue;
-    if (rates_ && !rates_->can_keep(entry.held, entry.requested)) continue;
+    if (rates_ && !rates_->can_keep(entry.rank.kind, entry.held, entry.requested)) continue;
     if (limiter &&
         !limiter->take_rate(entry.rank.user, get_floor_bps(entry.requested), available_bps))
       continue;

@@ -6,10 +6,11 @@
 
 namespace skylease::access_node {
 
-void FloorTable::set_backhaul(std::int64_t capacity_bps, std::int64_t expected_bps) {
+void FloorTable::set_backhaul(std::int64_t capacity_bps, const RateBudget& budget) {
   if (!rates_) rates_.emplace();
   rates_->capacity_bps = capacity_bps;
-  rates_->expected_bps = expected_bps;
+  rates_->expected_bps = budget.expected_bps;
+  rates_->secured_bps = budget.secured_bps;
 }
 
 bool FloorTable::has_backhaul_for(const Rank& rank, const Entry& entry, Floor floor,

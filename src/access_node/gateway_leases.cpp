@@ -62,7 +62,7 @@ bool GatewayLeases::is_reachable(GatewayId gateway, Epoch epoch) {
   return !is_bent_pipe_ || std::ranges::binary_search(get_reachable_gateways(epoch), gateway);
 }
 
-std::int64_t GatewayLeases::sum_rates(Epoch epoch, bool extrapolates) {
+std::int64_t GatewayLeases::sum_rates(Epoch epoch, Basis basis) {
   // A bent pipe without a gateway covers no user, so its grants carry nothing.
   if (!has_gateway_limits(self_.network) || get_reachable_gateways(epoch).empty())
     return feeder_bps_;
@@ -71,21 +71,36 @@ std::int64_t GatewayLeases::sum_rates(Epoch epoch, bool extrapolates) {
     const auto next = contact.rates_bps.upper_bound(epoch);
     if (next == contact.rates_bps.begin() || !is_reachable(gateway, epoch)) continue;
     const auto [last_epoch, rate_bps] = *std::prev(next);
-    if (last_epoch == epoch || (extrapolates && last_epoch >= epoch_)) sum_bps += rate_bps;
+    if (basis == Basis::secured && contact.silent_round_count > 0) continue;
+    if (last_epoch == epoch || (basis != Basis::held && last_epoch >= epoch_)) sum_bps += rate_bps;
   }
   return std::min(sum_bps, feeder_bps_);
+}
+
+bool GatewayLeases::has_ample_room() const {
+  return std::ranges::all_of(contacts_, [&](const auto& entry) {
+    const auto& [gateway, contact] = entry;
+    const std::int64_t room_bps = contact.floor_capacity_bps - contact.demand.get_floor_bps();
+    return contact.demand.get_floor_bps() == 0 ||
+           2 * room_bps >= static_cast<std::int64_t>(
+                               self_.network.get_gateway(gateway).capacity_bps.value_or(0));
+  });
 }
 
 RateBudget GatewayLeases::compute_budget(Epoch epoch) {
   RateBudget budget{.next_bps = unlimited_bps, .expected_bps = unlimited_bps};
   budget.rates_bps.fill(unlimited_bps);
   for (Epoch offset = 0; offset < renewal_epochs_; ++offset)
-    budget.rates_bps[offset] = sum_rates(epoch + offset, /*extrapolates=*/false);
+    budget.rates_bps[offset] = sum_rates(epoch + offset, Basis::held);
   for (Epoch offset = 1; offset <= renewal_epochs_ + budget_notice_epochs; ++offset) {
-    budget.expected_bps =
-        std::min(budget.expected_bps, sum_rates(epoch + offset, /*extrapolates=*/true));
+    budget.expected_bps = std::min(budget.expected_bps, sum_rates(epoch + offset, Basis::expected));
     if (offset == renewal_epochs_) budget.next_bps = budget.expected_bps;
   }
+  budget.secured_bps = std::min(budget.expected_bps, get_floor_capacity());
+  const Epoch last_offset =
+      has_ample_room() ? renewal_epochs_ + budget_notice_epochs : gateway_lease_epochs;
+  for (Epoch offset = 0; offset <= last_offset; ++offset)
+    budget.secured_bps = std::min(budget.secured_bps, sum_rates(epoch + offset, Basis::secured));
   budget.is_scarce = budget.get_min_bps() == feeder_bps_ ||
                      compute_mean_level(list_usable_gateways(epoch)).has_value();
   return budget;
@@ -146,12 +161,6 @@ bool GatewayLeases::handle_lease(GatewayId gateway, const wire::CapacityLease& l
     ++records.back().end_epoch;
   }
   for (const GatewayLeaseRecord& record : records) self_.context.get_history().add_record(record);
-  // Floors that lost a race for this gateway must reach another before it leases their epochs.
-  if (lease.sequence() == contact.sequence &&
-      contact.demand.get_floor_bps() > contact.floor_capacity_bps &&
-      get_floor_capacity() >= demand_.get_floor_bps() && !std::exchange(has_moved_floors_, true)) {
-    send_requests(/*is_round=*/false);
-  }
   return true;
 }
 
@@ -296,7 +305,6 @@ void GatewayLeases::renew_leases(Epoch epoch, const CapacityDemand& demand, bool
   epoch_ = epoch;
   set_demand(demand);
   ++round_count_;
-  has_moved_floors_ = false;
   std::erase_if(reachable_gateways_, [&](const auto& entry) {
     return std::abs(entry.first - epoch) > 2 * avoidance_interval_epochs;
   });
@@ -339,14 +347,10 @@ void GatewayLeases::add_demands(Epoch epoch, Demands& demands) {
         {site.zone,
          std::min(contact.floor_capacity_bps,
                   static_cast<std::int64_t>(site.capacity_bps.value_or(unlimited_bps))),
-         contact.portion});
+         contact.demand.get_floor_bps(), contact.portion});
   }
-  for (auto gateway = gateways.begin(); CapacityDemand part : split_demand(demand_, offers)) {
-    // A gateway that has not answered yet can be the only one with capacity.
-    if (contacts_.at(*gateway).sequence == 0) {
-      part.first_unit_bps = demand_.first_unit_bps;
-      part.minimum_bps = demand_.minimum_bps;
-    }
+  for (auto gateway = gateways.begin();
+       const CapacityDemand& part : split_demand(demand_, offers, is_bent_pipe_)) {
     CapacityDemand& demand = demands[*gateway++];
     demand = {std::max(demand.first_unit_bps, part.first_unit_bps),
               std::max(demand.minimum_bps, part.minimum_bps),
@@ -361,13 +365,16 @@ void GatewayLeases::send_requests(bool is_round) {
   if (is_bent_pipe_) add_demands(epoch_ + gateway_lease_epochs + 2, demands);
   ++sequence_;
   for (auto& [gateway, contact] : contacts_) {
+    if (demands.contains(gateway)) contact.usable_round = round_count_;
     CapacityDemand demand = demands[gateway];
-    // A gateway whose answers are only lost keeps the node's floors, and their precedence.
-    if (contact.is_suspected() && !contact.rates_bps.empty())
-      demand.minimum_bps = std::max(demand.minimum_bps, contact.demand.minimum_bps);
-    const std::int64_t minimum_bps = demand.minimum_bps;
-    demand.minimum_bps = std::max(minimum_bps, std::ranges::max(contact.recent_minimums_bps));
-    if (is_round) contact.recent_minimums_bps = {minimum_bps, contact.recent_minimums_bps[0]};
+    // Floors leave a gateway that sets, drains or is silent only after others have had the time to
+    // lease them.
+    const bool is_leaving = contact.usable_round < round_count_ ||
+                            !is_reachable(gateway, epoch_ + gateway_lease_epochs + 2);
+    if (is_leaving && round_count_ <= contact.usable_round + gateway_lease_epochs) {
+      demand.minimum_bps =
+          std::max(demand.minimum_bps, std::min(contact.demand.minimum_bps, demand_.minimum_bps));
+    }
     const bool had_floors = std::exchange(contact.demand, demand).get_floor_bps() > 0;
     if (!contact.is_member() && !(contact.is_probe && is_round) && !had_floors) continue;
     const bool is_lossy = contact.silent_round_count > 1 && !contact.rates_bps.empty();

@@ -48,9 +48,8 @@ class GatewayLeases {
     bool is_draining = false;
     bool is_probe = false;  ///< It gets no demand until its first answer shows a gain.
     double portion = 0;
-    /// The minimums of the last two rounds. Floors leave a gateway only once another has them.
-    std::array<std::int64_t, 2> recent_minimums_bps{};
-    CapacityDemand demand;  ///< As last requested.
+    std::uint64_t usable_round = 0;  ///< The last in which it got a part of the demand.
+    CapacityDemand demand;           ///< As last requested.
 
     bool is_suspected() const;
     bool is_member() const { return portion > 0; }
@@ -69,8 +68,14 @@ class GatewayLeases {
   /// Returns the gateways that can carry traffic in `epoch`, in order of preference.
   const std::vector<GatewayId>& get_reachable_gateways(Epoch epoch);
   bool is_reachable(GatewayId gateway, Epoch epoch);
-  /// With `extrapolates`, a gateway's last rate continues beyond its last answer.
-  std::int64_t sum_rates(Epoch epoch, bool extrapolates);
+  /// Which leases count.
+  enum class Basis : std::uint8_t {
+    held,
+    expected,  ///< A gateway's last rate continues beyond its last answer.
+    secured,   ///< Likewise, but only of the gateways that answered the last request.
+  };
+
+  std::int64_t sum_rates(Epoch epoch, Basis basis);
   /// Returns the members that answer and can carry traffic in `epoch`, or else the best others.
   std::vector<GatewayId> list_usable_gateways(Epoch epoch);
   std::optional<double> compute_mean_level(std::span<const GatewayId> gateways) const;
@@ -82,6 +87,8 @@ class GatewayLeases {
   /// Makes an answered probe a member, or lets a member that is not preferred fade out.
   static void review_contact(Contact& contact, Shortage& shortage);
   void start_probes(const Shortage& shortage);
+  /// True if no gateway of the node is half full of floors.
+  bool has_ample_room() const;
   void add_demands(Epoch epoch, Demands& demands);
   void set_demand(const CapacityDemand& demand);
   void send_requests(bool is_round);
@@ -97,7 +104,6 @@ class GatewayLeases {
   CapacityDemand demand_;
   std::uint64_t sequence_ = 0;
   std::uint64_t round_count_ = 0;
-  bool has_moved_floors_ = false;  ///< In this epoch, after an answer.
   std::size_t probe_rank_ = 0;
   Time next_request_time_ = Time::min();
 };

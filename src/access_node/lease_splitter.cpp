@@ -3,53 +3,106 @@
 #include <algorithm>
 #include <boost/container/flat_map.hpp>
 #include <cmath>
+#include <numeric>
 
 namespace skylease::access_node {
 namespace {
 
 /// A level answers a request two epochs later, so larger steps would oscillate.
 constexpr double max_portion_step = 1.1;
-constexpr double portion_gain = 0.2;
+constexpr double portion_gain = 0.1;
+/// Floors move to a gateway with this many times the room, by this fraction per request.
+constexpr std::int64_t min_room_ratio = 4;
+constexpr std::int64_t move_divisor = 16;
 
 std::int64_t scale_rate(std::int64_t rate_bps, double share) {
   return static_cast<std::int64_t>(std::ceil(static_cast<double>(rate_bps) * share));
 }
 
+std::vector<std::int64_t> split_floors(std::int64_t floor_bps, std::span<const GatewayOffer> offers,
+                                       bool balances_floors) {
+  std::vector<std::int64_t> parts_bps(offers.size());
+  const auto get_room = [&](std::size_t index) {
+    return offers[index].floor_capacity_bps - parts_bps[index];
+  };
+  // The added bit keeps the shares defined while no gateway has room.
+  double room_sum = 0;
+  for (std::size_t index = 0; index < offers.size(); ++index) {
+    parts_bps[index] = std::min(offers[index].floor_bps, offers[index].floor_capacity_bps);
+    floor_bps -= parts_bps[index];
+    room_sum += static_cast<double>(get_room(index) + 1);
+  }
+  std::vector<std::size_t> indexes(offers.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::stable_sort(indexes, {}, get_room);
+  for (const std::size_t index : indexes) {
+    const auto room = static_cast<double>(get_room(index) + 1);
+    const std::int64_t added_bps =
+        floor_bps < 0 ? std::max(floor_bps, -parts_bps[index])
+                      : std::min(scale_rate(floor_bps, room / room_sum), floor_bps);
+    parts_bps[index] += added_bps;
+    floor_bps -= added_bps;
+    room_sum = std::max(room_sum - room, 1.0);
+  }
+  if (balances_floors && get_room(indexes.back()) > min_room_ratio * get_room(indexes.front())) {
+    const std::int64_t moved_bps =
+        std::clamp<std::int64_t>(get_room(indexes.back()), 0, parts_bps[indexes.front()]) /
+        move_divisor;
+    parts_bps[indexes.front()] -= moved_bps;
+    parts_bps[indexes.back()] += moved_bps;
+  }
+  return parts_bps;
+}
+
 }  // namespace
 
 std::vector<CapacityDemand> split_demand(const CapacityDemand& demand,
-                                         std::span<const GatewayOffer> offers) {
+                                         std::span<const GatewayOffer> offers,
+                                         bool balances_floors) {
+  if (offers.empty()) return {};
   const bool has_one_zone = std::ranges::all_of(
       offers, [&](const GatewayOffer& offer) { return offer.zone == offers.front().zone; });
   const auto get_domain = [&](std::size_t index) {
     return has_one_zone ? index : std::size_t{to_index(offers[index].zone)};
   };
-  // The added bit keeps the shares defined while no gateway has capacity.
   const auto get_capacity = [&](std::size_t index) {
     return static_cast<double>(offers[index].floor_capacity_bps + 1);
   };
+  struct Domain {
+    double capacity = 0;
+    std::int64_t floor_bps = 0;
+  };
+  const std::vector<std::int64_t> floors_bps =
+      split_floors(demand.get_floor_bps(), offers, balances_floors);
   double capacity_sum = 0;
   double portion_sum = 0;
-  boost::container::flat_map<std::size_t, double> domain_capacities;
+  boost::container::flat_map<std::size_t, Domain> domains;
   for (std::size_t index = 0; index < offers.size(); ++index) {
     capacity_sum += get_capacity(index);
     portion_sum += offers[index].elastic_portion;
-    domain_capacities[get_domain(index)] += get_capacity(index);
+    domains[get_domain(index)].capacity += get_capacity(index);
+    domains[get_domain(index)].floor_bps += floors_bps[index];
   }
 
   std::vector<CapacityDemand> parts(offers.size());
   for (std::size_t index = 0; index < offers.size(); ++index) {
-    const double share = get_capacity(index) / capacity_sum;
-    double standby_share = 0;
-    for (const auto& [domain, capacity] : domain_capacities) {
-      if (domain == get_domain(index)) continue;
-      standby_share = std::max(standby_share, share * capacity / (capacity_sum - capacity));
+    std::int64_t standby_bps = 0;
+    for (const auto& [key, domain] : domains) {
+      if (key == get_domain(index)) continue;
+      standby_bps = std::max(
+          standby_bps,
+          scale_rate(domain.floor_bps, get_capacity(index) / (capacity_sum - domain.capacity)));
     }
+    const std::int64_t first_unit_bps = std::min(
+        floors_bps[index],
+        scale_rate(demand.first_unit_bps,
+                   static_cast<double>(floors_bps[index]) /
+                       static_cast<double>(std::max<std::int64_t>(demand.get_floor_bps(), 1))));
     const double portion = offers[index].elastic_portion / portion_sum;
-    parts[index] = {.first_unit_bps = scale_rate(demand.first_unit_bps, share),
-                    .minimum_bps = scale_rate(demand.minimum_bps, share),
-                    .standby_bps = scale_rate(demand.standby_bps, share) +
-                                   scale_rate(demand.get_floor_bps(), standby_share),
+    parts[index] = {.first_unit_bps = first_unit_bps,
+                    .minimum_bps = floors_bps[index] - first_unit_bps,
+                    .standby_bps = standby_bps + scale_rate(demand.standby_bps,
+                                                            get_capacity(index) / capacity_sum),
                     .elastic_bps = scale_rate(demand.elastic_bps, portion),
                     .weight = demand.weight * portion};
   }

@@ -14,14 +14,20 @@ namespace skylease::access_node {
 struct GatewayOffer {
   ZoneId zone{};
   std::int64_t floor_capacity_bps = 0;
+  std::int64_t floor_bps = 0;  ///< As last requested.
   double elastic_portion = 1;  ///< Relative to the other gateways.
 };
 
-/// Returns one demand for each of `offers`. Floors go in proportion to the capacity for them. The
-/// others have standby capacity for the floors of any one zone or, with one zone, of any one
+/// Returns one demand for each of `offers`. Floors stay where they fit, because nodes that all
+/// moved to the same free capacity would lose what they had. Further floors go in proportion to
+/// that capacity. With `balances_floors`, a few leave a gateway that has much less of it than
+/// another.
+///
+/// The others have standby capacity for the floors of any one zone or, with one zone, of any one
 /// gateway.
 std::vector<CapacityDemand> split_demand(const CapacityDemand& demand,
-                                         std::span<const GatewayOffer> offers);
+                                         std::span<const GatewayOffer> offers,
+                                         bool balances_floors);
 
 /// Returns the factor by which the portion of a gateway with `level_bps` changes in one epoch, so
 /// that the levels of a node's gateways meet. An absent level is that of a gateway that is not

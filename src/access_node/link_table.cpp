@@ -242,7 +242,11 @@ std::optional<LinkShare> LinkTable::resolve_link(UserId user) {
     }
   }
   // Best-effort units would carry a refused minimum by chance, and then end without a notice.
-  if (entry.rank.kind == FloorKind::none && !state.claimed_share &&
+  // Under a rate limit, so would they carry one that waits for a lease, unless they already do.
+  const bool awaits_lease =
+      limiter_ && entry.held.is_empty() &&
+      placement_.get_unit_count(user, entry.requested.beam) < entry.requested.unit_count;
+  if ((entry.rank.kind == FloorKind::none || awaits_lease) && !state.claimed_share &&
       !state.planned_floor.is_empty()) {
     share->cap_units = 0;
   }

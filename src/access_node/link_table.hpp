@@ -44,7 +44,7 @@ class LinkTable {
   void enable_rate_limit(const Tunables& tunables) { limiter_.emplace(tunables); }
   void set_budget(const RateBudget& budget, std::int64_t floor_capacity_bps) {
     budget_ = budget;
-    floors_.set_backhaul(floor_capacity_bps, budget.expected_bps);
+    floors_.set_backhaul(floor_capacity_bps, budget);
   }
   const std::optional<RateLimiter>& get_limiter() const { return limiter_; }
 

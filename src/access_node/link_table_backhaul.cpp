@@ -37,14 +37,19 @@ void LinkTable::add_backhaul_loads(int beam_count, std::vector<ForeignLoad>& loa
   }
 }
 
+// The link already serves its user, so waiting for a secured lease could only interrupt that.
 bool LinkTable::has_rate_for_floor(UserId user, Floor floor) const {
-  return !limiter_ || (limiter_->get_allowance_bps(user) >= get_floor_bps(floor) &&
-                       floors_.get_rates()->can_keep(floors_.get_entry(user).held, floor));
+  if (!limiter_) return true;
+  const FloorRates& rates = *floors_.get_rates();
+  const std::int64_t added_bps = get_floor_bps(floor) - get_floor_bps(floors_.get_entry(user).held);
+  return limiter_->get_allowance_bps(user) >= get_floor_bps(floor) &&
+         (added_bps <= 0 ||
+          rates.get_held_bps() + added_bps <= std::min(rates.expected_bps, rates.capacity_bps));
 }
 
 bool LinkTable::has_rate_for_requests() const {
   return !limiter_ || (floors_.get_rates()->get_free_bps() >= 0 &&
-                       floors_.get_rates()->get_total_bps() <= budget_.expected_bps &&
+                       floors_.get_rates()->get_total_bps() <= budget_.secured_bps &&
                        floors_.get_rates()->get_total_bps() - mapped_floor_bps_ <=
                            limiter_->get_next_available_bps());
 }

@@ -18,6 +18,9 @@ struct RateBudget {
   std::int64_t next_bps = 0;
   /// The lowest expected `get_min_bps()` of the next maps. Floors beyond it get a notice.
   std::int64_t expected_bps = 0;
+  /// What further floors can rely on. Where gateways are nearly full of floors, it is only what
+  /// they have leased for floors.
+  std::int64_t secured_bps = 0;
   /// The feeder link or a full gateway sets the limit. Otherwise it soon follows the demand.
   bool is_scarce = false;
 

@@ -117,8 +117,9 @@ std::int64_t RateLimiter::get_allowance_bps(UserId user) const {
 std::uint32_t RateLimiter::count_withheld_shares(BeamIndex beam) const {
   if (!budget_.is_scarce || level_units_ >= beam_levels_[beam].get_level()) return 0;
   const int unused_units = std::max(units_per_beam - target_sums_[beam], 0);
-  return static_cast<std::uint32_t>(static_cast<float>(unused_units) /
-                                    std::max(level_units_, 1.0F));
+  return static_cast<std::uint32_t>(
+      static_cast<float>(unused_units) /
+      std::max(level_units_ * (1 + static_cast<float>(tunables_.share_tolerance)), 1.0F));
 }
 
 std::int64_t RateLimiter::sum_allowances_bps() const {

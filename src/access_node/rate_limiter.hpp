@@ -40,7 +40,8 @@ class RateLimiter {
   const CapacityDemand& get_share_demand() const { return share_demand_; }
   /// Returns `units_per_beam` unless the budget binds.
   float get_level() const { return level_units_; }
-  /// Returns how many shares at that level fit the units of `beam` that the budget leaves unused.
+  /// Returns how many shares fit the units of `beam` that the budget leaves unused. They are at the
+  /// upper end of the tolerance, so that a plan's level cuts no allowance.
   std::uint32_t count_withheld_shares(BeamIndex beam) const;
   std::int64_t sum_allowances_bps() const;
 

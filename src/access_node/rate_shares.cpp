@@ -10,7 +10,7 @@ namespace {
 constexpr int bisection_count = 14;
 constexpr float min_level_units = 1.0F / 16;
 /// A correction leaves this fraction of the rate, so that the next arrivals change no other grant.
-constexpr double headroom_share = 0.005;
+constexpr double headroom_share = 0.003;
 /// Without a limit, a beam's balancer gives a link up to this much more than its share.
 constexpr float beam_slack = 1.15F;
 
@@ -116,7 +116,7 @@ float balance_rates(std::span<RateShare> shares, std::int64_t rate_bps, float to
     balancer.shrink_counts(1 - tolerance / 2, headroom_bps, /*keeps_beam_shares=*/true);
     balancer.shrink_counts(1, 0, /*keeps_beam_shares=*/false);
     balancer.shrink_counts(0, 0, /*keeps_beam_shares=*/false);
-  } else if (balancer.get_spare_bps() > 3 * headroom_bps) {
+  } else if (balancer.get_spare_bps() > 2 * headroom_bps) {
     balancer.grow_counts(1, headroom_bps, /*keeps_beam_shares=*/true);
     balancer.grow_counts(level_units < units_per_beam ? 1 : beam_slack, headroom_bps,
                          /*keeps_beam_shares=*/false);

@@ -12,7 +12,7 @@ constexpr Epoch demand_lifetime_epochs = 5;
 /// once: its request arrives before other nodes get the epochs that the share does not cover.
 constexpr Epoch share_lease_epochs = gateway_lease_epochs - 2;
 /// The headroom includes this fraction of the capacity, for first units.
-constexpr std::int64_t first_unit_headroom_divisor = 100;
+constexpr std::int64_t first_unit_headroom_divisor = 200;
 constexpr float max_weight = 1e12F;
 
 void shift_rates(auto& rates_bps, Epoch epoch_count) {

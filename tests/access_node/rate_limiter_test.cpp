@@ -18,7 +18,10 @@ class RateLimiterTest : public testing::Test {
   }
 
   void set_limit(std::int64_t limit_bps) {
-    RateBudget budget{.next_bps = limit_bps, .expected_bps = limit_bps, .is_scarce = true};
+    RateBudget budget{.next_bps = limit_bps,
+                      .expected_bps = limit_bps,
+                      .secured_bps = limit_bps,
+                      .is_scarce = true};
     budget.rates_bps.fill(limit_bps);
     links_.set_budget(budget, limit_bps);
   }
@@ -95,7 +98,8 @@ TEST_F(RateLimiterTest, FloorsComeFirstAndBeamsMeetAtOneLevel) {
   std::vector<ForeignLoad> loads;
   links_.add_backhaul_loads(beams_per_satellite, loads);
   EXPECT_GE(loads.at(5).floor_units, units_per_beam - 600);
-  EXPECT_NEAR(loads.at(5).elastic_count, units_per_beam / 200.0, 1);
+  EXPECT_NEAR(loads.at(5).elastic_count, units_per_beam / (200 * (1 + tunables_.share_tolerance)),
+              1);
 }
 
 TEST_F(RateLimiterTest, HigherRankPreemptsOnAnotherBeamAfterANotice) {

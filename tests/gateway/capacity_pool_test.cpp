@@ -79,10 +79,10 @@ TEST_F(CapacityPoolTest, LeasesOfAllIncarnationsFitTheCapacity) {
 TEST_F(CapacityPoolTest, ElasticRatesFollowWeightsAndLeaveHeadroom) {
   CapacityDemand heavy_demand = greedy_demand;
   heavy_demand.weight = 3;
-  const auto rates_bps = run_epochs({{.minimum_bps = 9'500'000}, greedy_demand, heavy_demand});
-  EXPECT_EQ(rates_bps, (std::vector<std::int64_t>{9'500'000, 20'000'000, 60'000'000}));
+  const auto rates_bps = run_epochs({{.minimum_bps = 9'750'000}, greedy_demand, heavy_demand});
+  EXPECT_EQ(rates_bps, (std::vector<std::int64_t>{9'750'000, 20'000'000, 60'000'000}));
   // The minimums of node 0 move to another node, while its own lease lasts.
-  EXPECT_EQ(send_request(3, {.minimum_bps = 9'500'000}), 9'500'000);
+  EXPECT_EQ(send_request(3, {.minimum_bps = 9'750'000}), 9'750'000);
 }
 
 TEST_F(CapacityPoolTest, MinimumsTakeElasticRatesOnlyAfterTheirExpiry) {

@@ -18,6 +18,15 @@ const GrantRecord& find_current_grant(const UserTimeline& user, const GrantRecor
   return *current;
 }
 
+/// Whether `node` can lack leases in `epoch` because a gateway failed: they last 1 s, and a
+/// restarted gateway grants none for 1.5 s.
+bool has_lost_lease(const RunContext& context, AccessNodeId node, Epoch epoch) {
+  const NodeTraffic* traffic = context.backhaul.find_traffic(node);
+  const TimeSpan recent{get_epoch_start(epoch) - restore_timeout, get_epoch_start(epoch)};
+  return traffic && std::ranges::any_of(traffic->lease_losses,
+                                        [&](Time time) { return recent.contains(time); });
+}
+
 /// Returns why `grant`, whose beam works, has ended by `epoch` without a newer version.
 OutageCause find_expiry_cause(const UserTimeline& user, const GrantRecord& grant, Epoch epoch) {
   for (const LinkRecord& link : user.records.links) {
@@ -29,7 +38,8 @@ OutageCause find_expiry_cause(const UserTimeline& user, const GrantRecord& grant
     }
     if (link.end_reason == LinkEndReason::no_gateway) {
       const EpochSpan recent = user.context.epochs.clip_to({epoch - epochs_per_second, epoch});
-      return user.context.operating_epochs[to_index(grant.access_node)].contains_span(recent)
+      return user.context.operating_epochs[to_index(grant.access_node)].contains_span(recent) &&
+                     !has_lost_lease(user.context, grant.access_node, epoch)
                  ? OutageCause::false_gateway_loss
                  : OutageCause::gateway_loss;
     }
