@@ -1,13 +1,12 @@
-/* The registry's row of one customer, and its entries in the regions' ledgers.
+/* The registry's row of one customer, and its entries in the regions' ledgers. A generated user's
+ * terminal acts like the row, without the audit.
  *
  * Each step is a commit. A failover therefore loses only a region's set of obsolete redirects, and
  * leaves the old leader's messages in flight. Any message can be lost, and HELD_COUNT messages can
  * be held and delivered later, repeatedly. No two transfers or redirects have the same epoch.
  *
  * 1. An admitted customer is served by some region, also during a transfer.
- * 2. At most one region has admitted the user, and none once the row is released or refused. With
- *    three regions, a late request can violate this until the audit repairs it, so only
- *    WEAKEN_EXCLUSION_WITHOUT_AUDIT asserts it there. See journal/registry-models.md.
+ * 2. At most one region has admitted the user, and none once the row is released or refused.
  * 3. From every state, SETTLING_ROUNDS rounds without faults leave the user only in the region of
  *    its tile and under the row's generation or, after a release, in no region. */
 
@@ -36,7 +35,7 @@ mtype = {
 
 typedef Entry {
   mtype state = released;
-  byte sequence, transfer_count, destination;
+  byte sequence, transfer_count, destination, redirected_sequence;
   bool is_obsolete
 }
 
@@ -111,10 +110,14 @@ inline make_request() {
 
 inline apply_decision() {
   if
-  :: !IS_BOUND || !IS_CURRENT_ANSWER
+  :: !IS_BOUND || !IS_CURRENT_ANSWER || (message.kind == transferred && !HAS_FREE_GENERATION)
   :: else ->
     if
-    :: message.kind == transferred -> row_region = message.other_region
+    :: message.kind == transferred ->
+      row_region = message.other_region;
+#ifndef WEAKEN_REDIRECT_KEEPS_GENERATION
+      generation = generation + !IS_ADMITTED
+#endif
     :: message.kind != transferred && phase == releasing -> phase = released
     :: message.kind == admitted && phase != releasing -> phase = admitted
     :: message.kind == refused && phase != releasing -> phase = refused
@@ -166,6 +169,7 @@ inline decide_request() {
   ENTRY.transfer_count = (ENTRY.is_obsolete -> 0 : ENTRY.transfer_count);
   ENTRY.is_obsolete = false;
   ENTRY.destination = 0;
+  ENTRY.redirected_sequence = 0;
   ENTRY.sequence = message.sequence;
   if
   :: message.kind == release -> ENTRY.state = released
@@ -181,8 +185,15 @@ inline decide_request() {
 #else
 #define IS_OUTDATED (message.sequence < ENTRY.sequence)
 #endif
+#ifdef WEAKEN_DECIDE_REDIRECTED_SEQUENCE
+#define WAS_REDIRECTED false
+#else
+#define WAS_REDIRECTED \
+  (message.sequence <= ENTRY.sequence || message.sequence <= ENTRY.redirected_sequence)
+#endif
 #define IS_DECIDED \
-  (ENTRY.state == transferred -> !ENTRY.is_obsolete : message.sequence == ENTRY.sequence)
+  (ENTRY.state == transferred -> !ENTRY.is_obsolete || WAS_REDIRECTED \
+                               : message.sequence == ENTRY.sequence)
 
 /* Replaces `message` with its answer, or with nothing. */
 inline handle_request() {
@@ -192,6 +203,10 @@ inline handle_request() {
   :: else -> decide_request()
   fi;
   message.kind = (message.kind == 0 -> 0 : (SERVES(message.region) -> admitted : ENTRY.state));
+  if
+  :: message.kind == transferred && !WAS_REDIRECTED -> ENTRY.redirected_sequence = message.sequence
+  :: else
+  fi;
   message.other_region = (message.kind == transferred -> ENTRY.destination : 0)
 }
 
@@ -206,6 +221,7 @@ inline handle_offer() {
     ENTRY.sequence = message.sequence;
     ENTRY.transfer_count = message.transfer_count;
     ENTRY.destination = 0;
+    ENTRY.redirected_sequence = 0;
     ENTRY.is_obsolete = false;
     message.kind = 0
   fi
@@ -250,10 +266,8 @@ inline check_invariants() {
   for (r : 0 .. REGIONS - 1) { i = i + SERVES(r) }
   assert(!IS_ADMITTED || i > 0);
   i = 0;
-#if REGIONS == 2 || defined(WEAKEN_EXCLUSION_WITHOUT_AUDIT)
   for (r : 0 .. REGIONS - 1) { i = i + (ledger[r].state == admitted) }
   assert(i <= IS_BOUND);
-#endif
   i = 0;
   r = 0
 }
@@ -297,6 +311,7 @@ inline settle_customer() {
     ledger[r].sequence = 0;
     ledger[r].transfer_count = 0;
     ledger[r].destination = 0;
+    ledger[r].redirected_sequence = 0;
     ledger[r].is_obsolete = false
   }
   for (i : 0 .. HELD_COUNT - 1) { CLEAR_MESSAGE(held[i]) }

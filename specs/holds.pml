@@ -1,277 +1,237 @@
 /* Holds: the registry is the only authority for the capacity of minimums. One user, two regions.
+ * See docs/holds.md.
  *
- * This models a design that the code does not implement yet. See journal/registry-models.md.
+ * Each step is a commit. A call or a verdict can be lost, and one can be held and delivered later,
+ * repeatedly. Requests reach only the region that holds the user, as in customers.pml.
  *
- * Each step is a commit. A message between a region and the registry can be lost, and one can be held
- * and delivered later, repeatedly. Requests reach only the region that holds the user, or that is to
- * admit it, as in customers.pml. The registry keeps a row and a hold for each region.
- *
- * 1. The registry charges at least the user's admitted rate. After its own `recover` it may
- *    first read the ledgers, and admits nothing meanwhile. After a region's, it may await the resend.
- * 2. From every state, once transfers end and messages arrive, no hold remains, and the registry
- *    charges exactly the admitted rate, in the user's tile. */
+ * 1. The registry charges at least the user's admitted rate. After its own `recover` it may first
+ *    read the ledgers, and admits nothing meanwhile.
+ * 2. From every state, once transfers end and messages arrive, it charges exactly that rate. */
 
 #ifndef MAX_SEQUENCE
 #define MAX_SEQUENCE 2
 #endif
 #ifndef MAX_TRANSFERS
-#define MAX_TRANSFERS 1
+#define MAX_TRANSFERS 0
 #endif
-#ifndef MAX_MOVES
-#define MAX_MOVES 0
+#ifndef MAX_CALLS
+#define MAX_CALLS 4
 #endif
-#ifndef MAX_REGISTRY_RECOVERIES
-#define MAX_REGISTRY_RECOVERIES 0
+/* Of sessions that end, by a failover of the region or a failed call. */
+#ifndef MAX_SESSION_ENDS
+#define MAX_SESSION_ENDS 1
 #endif
-/* Needs MAX_TRANSFERS=0, because the model lacks the repair of a user that two ledgers serve. */
-#ifndef MAX_REGION_RECOVERIES
-#define MAX_REGION_RECOVERIES 0
+/* Failovers and recoveries. */
+#ifndef MAX_REGISTRY_TERM
+#define MAX_REGISTRY_TERM 0
 #endif
 #define REGIONS 2
 #define MAX_RATE 2
 #define MAX(first, second) ((first) > (second) -> (first) : (second))
 
-mtype = { admitted, transferring, transferred, forward, hold_reply, inquiry, report };
+mtype = { admitted, transferring, transferred, sent, held, report, request, verdict };
 
-/* A released or refused user is `admitted` with rate 0. Only `recover` raises a term here. */
-typedef Row {
-  mtype state = admitted;
-  byte sequence, transfer_count, rate, tile;
-  byte fenced_sequence; /* The region uses no hold up to this number. */
-  byte term, index
+/* A released or refused user is `admitted` with rate 0. */
+typedef Entry { mtype state = admitted; byte sequence, transfer_count, rate }
+
+/* A region's leader. `request_state` is 0, `sent` or `held`. */
+typedef Client {
+  byte session = 1, registry_term, next_number;
+  mtype request_state;
+  byte request_number, request_sequence, request_rate;
+  byte inquired_version;
+  byte deposed_rate /* What an earlier leader, which still runs, has applied. */
 }
 
-typedef Hold { byte sequence, rate, term }
+/* The registry's side of a session. */
+typedef Session { byte id, next_number; bool has_read_ledger }
 
-/* Only a report uses all of `row`. */
+/* With one user, each call states the whole ledger. */
 typedef Message {
   mtype kind;
-  byte region, registry_term;
-  Row row
+  byte region, session, registry_term, number, request_rate, inquired_version;
+  Entry entry
 }
 
 /* The last request. Rate 0 is a release. */
 byte sequence, requested_rate, home_region;
 
-/* The regions. */
-Row ledger[REGIONS];
-byte known_registry_term[REGIONS];
-byte backup_sequence, backup_rate;
+Entry ledger[REGIONS];
+Client clients[REGIONS];
 
-/* The registry. */
-Row rows[REGIONS];
-Hold holds[REGIONS];
+Entry charges[REGIONS];
+Session sessions[REGIONS];
 byte registry_term;
+bool is_complete = true;
 
-Message held, empty_message;
-byte transfer_count, move_count, region_recovery_count;
+Message held_message, empty_message;
+byte transfer_count, call_count, session_end_count;
 
 /* Scratch variables, 0 between steps. */
 Message message;
-byte r, charged_rate;
+byte r, round;
 
-#define ENTRY ledger[message.region]
 #define HOME ledger[home_region]
-#define VERSION(row) (row.sequence * 16 + row.transfer_count)
-#define LOG_POSITION(row) (row.term * 64 + row.index)
+#define CLIENT clients[message.region]
+#define SESSION sessions[message.region]
+#define CHARGE charges[message.region]
+#define OTHER_CHARGE charges[1 - message.region]
+#define VERSION(entry) (entry.sequence * 16 + entry.transfer_count)
+#define CHARGED_RATE MAX(charges[0].rate, charges[1].rate)
+#define IS_DEPARTURE(entry) (entry.state == transferred && entry.rate > 0)
 
-#ifdef WEAKEN_ADMIT_BEFORE_READING
-#define HAS_READ_LEDGERS true
-#else
-#define HAS_READ_LEDGERS \
-  (known_registry_term[0] == registry_term && known_registry_term[1] == registry_term)
-#endif
-
-/* WEAKEN_SINGLE_ROW keeps one row, in the order (sequence, transfer_count, term, index). */
-#ifdef WEAKEN_SINGLE_ROW
-#define ROW rows[0]
-#define IS_NEWER \
-  (VERSION(message.row) * 256 + LOG_POSITION(message.row) >= VERSION(ROW) * 256 + LOG_POSITION(ROW))
-#define IS_CHARGED(region) (region == 0)
-#else
-#define ROW rows[message.region]
-#ifdef WEAKEN_UNORDERED_REPORTS
-#define IS_NEWER true
-#else
-#define IS_NEWER (LOG_POSITION(message.row) >= LOG_POSITION(ROW))
-#endif
-/* A departure stays charged until the destination has reported that version, or a later one. */
-#ifdef WEAKEN_DEPARTURE_ENDS_CHARGE
-#define IS_CHARGED(region) (rows[region].state != transferred)
-#else
-#define IS_CHARGED(region) \
-  (rows[region].state == admitted || VERSION(rows[1 - region]) < VERSION(rows[region]))
-#endif
-#endif
-
-inline copy_row(source, target) {
+inline copy_entry(source, target) {
   target.state = source.state;
   target.sequence = source.sequence;
   target.transfer_count = source.transfer_count;
-  target.rate = source.rate;
-  target.tile = source.tile;
-  target.fenced_sequence = source.fenced_sequence;
-  target.term = source.term;
-  target.index = source.index
+  target.rate = source.rate
 }
 
 inline copy_message(source, target) {
   target.kind = source.kind;
   target.region = source.region;
+  target.session = source.session;
   target.registry_term = source.registry_term;
-  copy_row(source.row, target.row)
+  target.number = source.number;
+  target.request_rate = source.request_rate;
+  target.inquired_version = source.inquired_version;
+  copy_entry(source.entry, target.entry)
 }
 
-inline end_hold(hold) {
-  hold.sequence = 0;
-  hold.rate = 0;
-  hold.term = 0
+/* ---- The registry ---- */
+
+#ifdef WEAKEN_UNORDERED_CALLS
+#define IS_NEXT_NUMBER true
+#else
+#define IS_NEXT_NUMBER (message.number == SESSION.next_number)
+#endif
+#ifdef WEAKEN_CALL_OF_ENDED_SESSION
+#define IS_OF_SESSION true
+#else
+#define IS_OF_SESSION (message.session == SESSION.id && message.registry_term == registry_term)
+#endif
+
+inline apply_charge() {
+  if
+  /* A ledger keeps its departures for ever, so one counts only if the user is charged already. */
+  :: IS_DEPARTURE(message.entry) && CHARGE.rate == 0 &&
+#ifndef WEAKEN_READING_OMITS_DEPARTURES
+     is_complete &&
+#endif
+     !(OTHER_CHARGE.state != admitted && VERSION(OTHER_CHARGE) < VERSION(message.entry))
+#ifdef WEAKEN_DEPARTURE_ENDS_CHARGE
+  :: IS_DEPARTURE(message.entry) -> copy_entry(empty_message.entry, CHARGE)
+#endif
+  :: message.entry.rate == 0 -> copy_entry(empty_message.entry, CHARGE)
+  :: else -> copy_entry(message.entry, CHARGE)
+  fi;
+  if
+  :: IS_DEPARTURE(OTHER_CHARGE) && VERSION(OTHER_CHARGE) == message.inquired_version ->
+    copy_entry(empty_message.entry, OTHER_CHARGE)
+  :: else
+  fi
+}
+
+/* Replaces `message` with a verdict, or with nothing. */
+inline handle_call() {
+  if
+  :: IS_OF_SESSION && IS_NEXT_NUMBER ->
+    SESSION.next_number = message.number + 1;
+    apply_charge();
+    SESSION.has_read_ledger = true;
+#ifdef WEAKEN_ADMIT_BEFORE_READING
+    is_complete = true;
+#endif
+    is_complete = is_complete || (sessions[0].has_read_ledger && sessions[1].has_read_ledger);
+    if
+    :: message.kind == request && is_complete ->
+      CHARGE.state = admitted;
+      CHARGE.rate = MAX(CHARGE.rate, message.request_rate);
+      message.kind = verdict
+    :: else -> message.kind = 0
+    fi
+  :: else -> message.kind = 0
+  fi
+}
+
+inline start_registry_term() {
+  registry_term++;
+  for (r : 0 .. REGIONS - 1) {
+    sessions[r].id = 0;
+    sessions[r].next_number = 0;
+    sessions[r].has_read_ledger = false
+  }
+  r = 0
+}
+
+/* ---- The regions ---- */
+
+inline end_request(client) {
+  client.request_state = 0;
+  client.request_number = 0;
+  client.request_sequence = 0;
+  client.request_rate = 0
+}
+
+/* Call 0, and the confirmation that follows it. A hold in use outlives its session. */
+inline open_session(sender) {
+  clients[sender].session++;
+  clients[sender].registry_term = registry_term;
+  clients[sender].next_number = 0;
+  clients[sender].inquired_version = 0;
+  sessions[sender].id = clients[sender].session;
+  sessions[sender].next_number = 0;
+  if
+  :: clients[sender].request_state == sent -> end_request(clients[sender])
+  :: else
+  fi
 }
 
 inline make_report(sender) {
   message.kind = report;
   message.region = sender;
-  copy_row(ledger[sender], message.row)
-}
-
-/* ---- The registry ---- */
-
-/* A hold belongs to one region. A later one includes the rate of the hold that it replaces. */
-inline handle_forward() {
-  r = message.region;
-#ifdef WEAKEN_HOLD_WITHOUT_REGION
-  r = (holds[1 - r].sequence == message.row.sequence -> 1 - r : r);
+  message.session = CLIENT.session;
+  message.registry_term = CLIENT.registry_term;
+  message.number = CLIENT.next_number;
+  message.inquired_version = CLIENT.inquired_version;
+  CLIENT.next_number++;
+  CLIENT.inquired_version = 0;
+  copy_entry(ledger[sender], message.entry);
+#ifndef WEAKEN_REPORT_OMITS_HOLD
+  message.entry.rate = MAX(message.entry.rate, CLIENT.request_rate)
 #endif
-  if
-  :: HAS_READ_LEDGERS ->
-    holds[r].sequence = MAX(holds[r].sequence, message.row.sequence);
-    holds[r].rate = MAX(holds[r].rate, message.row.rate);
-    holds[r].term = MAX(holds[r].term, message.row.term);
-    message.kind = hold_reply;
-    message.registry_term = registry_term
-  :: else -> message.kind = 0
-  fi
 }
 
-#ifdef WEAKEN_OUTCOME_IGNORES_REGION_TERM
-#define IS_OF_HOLD_TERM true
+#ifdef WEAKEN_VERDICT_OF_EARLIER_REQUEST
+#define IS_OF_REQUEST true
 #else
-#define IS_OF_HOLD_TERM (message.row.term >= holds[message.region].term)
+#define IS_OF_REQUEST (message.session == CLIENT.session && message.number == CLIENT.request_number)
 #endif
 
-inline handle_report() {
-  if
-  :: IS_NEWER -> copy_row(message.row, ROW)
-  :: else
-  fi;
-  if
-  :: IS_OF_HOLD_TERM &&
-     MAX(message.row.sequence, message.row.fenced_sequence) >= holds[message.region].sequence ->
-    end_hold(holds[message.region])
-  :: else
-  fi;
+inline handle_verdict() {
+  CLIENT.request_state = (CLIENT.request_state == sent && IS_OF_REQUEST -> held
+                                                                         : CLIENT.request_state);
   message.kind = 0
-}
-
-inline make_inquiry(receiver) {
-  message.kind = inquiry;
-  message.region = receiver;
-  message.row.sequence = holds[receiver].sequence
-}
-
-/* ---- The regions ---- */
-
-inline commit_decision(entry, new_sequence, new_rate) {
-  entry.state = admitted;
-  entry.sequence = new_sequence;
-  entry.rate = new_rate;
-  entry.index++
-}
-
-#define CAN_DECIDE(number) (HOME.state == admitted && number > HOME.sequence)
-#ifdef WEAKEN_NO_FENCING_AFTER_RECOVER
-#define IS_OF_REGISTRY_TERM true
-#else
-#define IS_OF_REGISTRY_TERM (message.registry_term == known_registry_term[message.region])
-#endif
-#ifdef WEAKEN_HOLD_IGNORES_REGION_TERM
-#define IS_OF_REGION_TERM true
-#else
-#define IS_OF_REGION_TERM (message.row.term == ENTRY.term)
-#endif
-#ifdef WEAKEN_REVERSIBLE_OUTCOME
-#define IS_FENCED false
-#else
-#define IS_FENCED (message.row.sequence <= ENTRY.fenced_sequence)
-#endif
-
-inline handle_hold_reply() {
-  if
-  :: message.region == home_region && CAN_DECIDE(message.row.sequence) && !IS_FENCED &&
-     IS_OF_REGISTRY_TERM && IS_OF_REGION_TERM ->
-    commit_decision(ENTRY, message.row.sequence, message.row.rate)
-  :: else
-  fi;
-  message.kind = 0
-}
-
-/* The entry's own sequence number stays, or a later arrival would seem outdated. */
-inline handle_inquiry() {
-  if
-  :: message.row.sequence > MAX(ENTRY.sequence, ENTRY.fenced_sequence) ->
-    ENTRY.fenced_sequence = message.row.sequence;
-    ENTRY.index++
-  :: else
-  fi;
-  make_report(message.region)
 }
 
 inline continue_transfer(source) {
   if
   :: VERSION(ledger[1 - source]) < VERSION(ledger[source]) ->
     home_region = 1 - source;
-    commit_decision(HOME, ledger[source].sequence, ledger[source].rate);
-    HOME.transfer_count = ledger[source].transfer_count;
-    HOME.tile = ledger[source].tile;
-#ifdef WEAKEN_ARRIVAL_RESETS_FENCE
-    HOME.fenced_sequence = 0
-#endif
-  :: else -> ledger[source].state = transferred; ledger[source].index++
+    copy_entry(ledger[source], HOME);
+    HOME.state = admitted
+  :: else -> ledger[source].state = transferred
   fi
 }
 
-/* Replaces `message` with the response, or with nothing. */
 inline deliver_message() {
   if
-  :: message.kind == forward -> handle_forward()
-  :: message.kind == hold_reply -> handle_hold_reply()
-  :: message.kind == inquiry -> handle_inquiry()
-  :: message.kind == report -> handle_report()
+  :: message.kind == verdict -> handle_verdict()
+  :: else -> handle_call()
   fi
-}
-
-/* The same call fences the holds of earlier terms. */
-inline read_ledger(sender) {
-  known_registry_term[sender] = registry_term;
-  make_report(sender);
-  handle_report()
 }
 
 /* ---- The properties ---- */
-
-inline compute_charge() {
-  for (r : 0 .. REGIONS - 1) {
-    charged_rate = MAX(charged_rate, holds[r].rate);
-    charged_rate = MAX(charged_rate, (IS_CHARGED(r) -> rows[r].rate : 0))
-  }
-}
-
-inline check_invariant() {
-  compute_charge();
-  assert(!HAS_READ_LEDGERS || rows[0].term < ledger[0].term || charged_rate >= HOME.rate);
-  charged_rate = 0;
-  r = 0
-}
 
 inline settle_user() {
   do
@@ -279,67 +239,61 @@ inline settle_user() {
   :: ledger[1].state == transferring -> continue_transfer(1)
   :: else -> break
   od;
-  for (r : 0 .. REGIONS - 1) {
-    known_registry_term[r] = registry_term;
-    make_inquiry(r);
-    handle_inquiry();
-    handle_report();
-    assert(holds[r].sequence == 0)
+  for (r : 0 .. REGIONS - 1) { end_request(clients[r]); open_session(r) }
+  for (round : 0 .. 2) {
+    for (r : 0 .. REGIONS - 1) {
+      clients[r].inquired_version = (IS_DEPARTURE(charges[1 - r]) -> VERSION(charges[1 - r]) : 0);
+      make_report(r);
+      handle_call()
+    }
   }
-  compute_charge();
-  assert(charged_rate == HOME.rate);
-  for (r : 0 .. REGIONS - 1) {
-    assert(!IS_CHARGED(r) || rows[r].rate == 0 || rows[r].tile == HOME.tile)
-  }
-  r = 0
+  assert(is_complete && charges[home_region].rate == HOME.rate);
+  assert(charges[1 - home_region].rate == 0)
 }
 
 /* ---- The steps ---- */
 
+#define HOME_CLIENT clients[home_region]
+#define CAN_DECIDE (HOME.state == admitted && sequence > HOME.sequence)
+
 inline run_user() {
   if
   :: sequence < MAX_SEQUENCE -> sequence++; select (requested_rate : 0 .. MAX_RATE)
-  :: CAN_DECIDE(sequence) && requested_rate > HOME.rate && sequence > HOME.fenced_sequence ->
-    message.kind = forward;
-    message.region = home_region;
-    message.row.sequence = sequence;
-    message.row.rate = requested_rate;
-    message.row.term = HOME.term
+  :: CAN_DECIDE && requested_rate > HOME.rate && !HOME_CLIENT.request_state &&
+     call_count < MAX_CALLS ->
+    call_count++;
+    make_report(home_region);
+    message.kind = request;
+    message.request_rate = requested_rate;
+    CLIENT.request_state = sent;
+    CLIENT.request_number = message.number;
+    CLIENT.request_sequence = sequence;
+    CLIENT.request_rate = requested_rate
+  :: HOME_CLIENT.request_state == held ->
+    HOME.sequence = HOME_CLIENT.request_sequence;
+    HOME.rate = HOME_CLIENT.request_rate;
+    end_request(HOME_CLIENT)
+  /* A timeout, a later request, or a failed reservation. */
+  :: HOME_CLIENT.request_state -> end_request(HOME_CLIENT)
   /* A release, a reduction, or a refusal. */
-  :: CAN_DECIDE(sequence) ->
-    r = (requested_rate < HOME.rate -> requested_rate : HOME.rate);
-    commit_decision(HOME, sequence, r)
+  :: CAN_DECIDE && !HOME_CLIENT.request_state ->
+    HOME.sequence = sequence;
+    HOME.rate = (requested_rate < HOME.rate -> requested_rate : HOME.rate)
 #ifdef WEAKEN_INCREASE_WITHOUT_HOLD
-  :: CAN_DECIDE(sequence) && HOME.rate > 0 -> commit_decision(HOME, sequence, requested_rate)
+  :: CAN_DECIDE && HOME.rate > 0 -> HOME.sequence = sequence; HOME.rate = requested_rate
 #endif
-  :: HOME.state == admitted && HOME.rate > 0 && transfer_count < MAX_TRANSFERS ->
+  :: HOME.state == admitted && HOME.rate > 0 && !HOME_CLIENT.request_state &&
+     transfer_count < MAX_TRANSFERS ->
     transfer_count++;
     HOME.transfer_count = transfer_count;
-    HOME.state = transferring;
-    HOME.index++
-  :: HOME.state == admitted && HOME.rate > 0 && move_count < MAX_MOVES ->
-    move_count++;
-    HOME.tile++;
-    HOME.index++
-#if MAX_REGION_RECOVERIES > 0
-  :: region_recovery_count < MAX_REGION_RECOVERIES ->
-    backup_sequence = HOME.sequence;
-    backup_rate = HOME.rate
-  :: region_recovery_count < MAX_REGION_RECOVERIES ->
-    region_recovery_count++;
-    commit_decision(HOME, backup_sequence, backup_rate);
-    HOME.fenced_sequence = 0;
-    HOME.term++;
-    HOME.index = 0
-#endif
-  :: registry_term < MAX_REGISTRY_RECOVERIES ->
-    registry_term++;
+    HOME.state = transferring
+  :: registry_term < MAX_REGISTRY_TERM -> d_step { start_registry_term() }
+  :: registry_term < MAX_REGISTRY_TERM ->
     d_step {
-      for (r : 0 .. REGIONS - 1) {
-        copy_row(empty_message.row, rows[r]);
-        end_hold(holds[r])
-      }
-      r = 0
+      start_registry_term();
+      is_complete = false;
+      copy_entry(empty_message.entry, charges[0]);
+      copy_entry(empty_message.entry, charges[1])
     }
   fi
 }
@@ -347,31 +301,53 @@ inline run_user() {
 inline run_region() {
   select (r : 0 .. REGIONS - 1);
   if
-  :: make_report(r)
-  :: holds[r].sequence > 0 -> make_inquiry(r)
+  :: clients[r].request_state != sent && call_count < MAX_CALLS -> call_count++; make_report(r)
+  :: IS_DEPARTURE(charges[1 - r]) && clients[r].registry_term == registry_term ->
+    clients[r].inquired_version = VERSION(charges[1 - r])
   :: ledger[r].state == transferring -> continue_transfer(r)
-  :: known_registry_term[r] < registry_term -> d_step { read_ledger(r) }
-#ifdef WEAKEN_HOLD_TIMEOUT
-  :: end_hold(holds[r])
+  :: clients[r].registry_term < registry_term -> open_session(r)
+  :: session_end_count < MAX_SESSION_ENDS ->
+    session_end_count++;
+    if
+    :: skip
+    /* A failover. The new leader has applied all earlier terms. */
+    :: end_request(clients[r]);
+#ifdef WEAKEN_NO_CONFIRMATION
+       clients[r].deposed_rate = ledger[r].rate + 1
 #endif
-  fi
+    fi;
+    open_session(r)
+  :: skip
+  /* A new leader of the registry does not know the region's term. */
+  :: clients[r].deposed_rate > 0 && sessions[r].id == 0 ->
+    charges[r].rate = clients[r].deposed_rate - 1
+#ifdef WEAKEN_HOLD_TIMEOUT
+  :: charges[r].rate > ledger[r].rate -> charges[r].rate = ledger[r].rate
+#endif
+  fi;
+  r = 0
 }
 
 init {
+  sessions[0].id = 1;
+  sessions[1].id = 1;
   do
   :: atomic {
        if
        :: run_user()
        :: run_region()
-       :: copy_message(held, message)
+       :: copy_message(held_message, message)
        fi;
        do
        :: break
-       :: message.kind != 0 -> copy_message(message, held); break
+       :: message.kind != 0 -> copy_message(message, held_message); break
        :: d_step { message.kind != 0 -> deliver_message() }
        od;
        skip;
-       d_step { copy_message(empty_message, message); check_invariant() }
+       d_step {
+         copy_message(empty_message, message);
+         assert(!is_complete || CHARGED_RATE >= HOME.rate)
+       }
      }
   :: d_step { settle_user() }; break
   od

@@ -321,15 +321,6 @@ class AccessNode final : public Node, public BeamInspector {
       get_session(to_index(self_.network.get_controller(replica).region)).handle_offer(replica);
       return true;
     }
-    if (message.has_relayed_border_loads()) {
-      const wire::RelayedBorderLoads& relayed = message.relayed_border_loads();
-      if (!is_from_replica(self_.network, envelope, relayed.source_region()) ||
-          relayed.destination_region() >= self_.network.regions.size()) {
-        return false;
-      }
-      get_session(relayed.destination_region()).send_to_replicas(std::string(payload));
-      return true;
-    }
     const wire::Downlink& downlink = message.downlink();
     if (!message.has_downlink() || !is_authorized(downlink) ||
         downlink.terminal_host() >= self_.network.get_terminal_host_count()) {

@@ -129,11 +129,6 @@ void LeaderRoute::copy_overdue_uplink(const std::string& payload) {
   if (!leader_ || is_path_in_doubt()) send_to_followers(payload);
 }
 
-void LeaderRoute::send_to_replicas(const std::string& payload) {
-  if (leader_) send_message(payload);
-  send_to_followers(payload);
-}
-
 void LeaderRoute::send_to_followers(const std::string& payload) {
   const GatewayId gateway = paths_.get_gateway_for_attempt(overdue_copy_count_++);
   for (const ControllerId replica : self_.network.get_region(region_).replicas) {

@@ -37,8 +37,6 @@ class LeaderRoute {
   bool forward_uplink(std::string payload, bool is_urgent);
   /// Unless a leader answers, sends an uplink with overdue requests to the other replicas too.
   void copy_overdue_uplink(const std::string& payload);
-  /// Sends to the leader, if one is known, and to all other replicas.
-  void send_to_replicas(const std::string& payload);
   void expire_uplinks();
   bool has_recent_uplink() const { return last_uplink_time_.has_value(); }
 

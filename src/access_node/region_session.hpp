@@ -49,7 +49,6 @@ class RegionSession {
   bool accept_downlink(const Envelope& envelope, const wire::Downlink& downlink);
   void handle_offer(ControllerId replica) { route_.note_offer(replica); }
   void forward_uplink(std::string payload, const wire::Uplink& uplink);
-  void send_to_replicas(const std::string& payload) { route_.send_to_replicas(payload); }
   /// A terminal of the region looks for units. Without a term, the node asks the leader for one.
   void require_term();
   /// True with a term, and once `require_term` has had no result for `term_request_timeout`. Claims

@@ -90,7 +90,8 @@ void add_node_metrics(const Network& network, const NodeSample& sample, FamilySe
       families.add_value(prefix + name, "The node metric " + name, value, labels);
     }
   }
-  if (sample.get_metric("leader") > 0) add_shortfall_metrics(network, sample, families);
+  if (sample.node.role == Role::registry && sample.get_metric("leader") > 0)
+    add_shortfall_metrics(network, sample, families);
   labels.push_back({"role", role});
   families.add_value("node_up", "1 if the node answered its launcher within 1 s", sample.is_up(),
                      std::move(labels));

@@ -37,6 +37,8 @@ RunContext::RunContext(const Scenario& scenario, const Network& network, const W
     operating_times.push_back(gateway_reach.get_operating_times(to_id<AccessNodeId>(index)));
     operating_epochs.push_back(get_contained_epochs(operating_times.back()));
   }
+  const QuorumHistory registry_quorum = replay_quorum(
+      network, history.summary, connectivity, network.get_registry_layout(), {}, Role::registry);
   for (const Region& region : network.regions) {
     const auto id = to_id<RegionId>(controller_paths.size());
     const std::set<Time> term_starts = find_term_starts(history, id);
@@ -48,6 +50,8 @@ RunContext::RunContext(const Scenario& scenario, const Network& network, const W
       const Time split_time = get_epoch_start(std::min(region.first_epoch, epochs.end + 1));
       no_quorum_times.back() = no_quorum_times.back() - TimeSpan{Time(0), split_time};
     }
+    no_registry_times.push_back(
+        find_no_registry_times(connectivity, region, quorum, registry_quorum));
     controller_paths.push_back(find_controller_paths(network, history, connectivity, id, quorum));
   }
   for (std::size_t index = 0; index < network.regions.size(); ++index) {

@@ -56,6 +56,7 @@ struct RunContext {
   std::vector<TimeSet> operating_times;  ///< By access node: when it runs and reaches a gateway.
   std::vector<EpochSet> operating_epochs;
   std::vector<TimeSet> no_quorum_times;           ///< By region: when the deadlines do not run.
+  std::vector<TimeSet> no_registry_times;         ///< By region; see `find_no_registry_times`.
   std::vector<ControllerPaths> controller_paths;  ///< By region.
   std::vector<Epoch> split_end_epochs;            ///< By region; see `find_split_end`.
 };

@@ -43,63 +43,67 @@ std::optional<std::vector<TileLoad>> decode_border_loads(const wire::BorderLoads
   return loads;
 }
 
+void NeighbourNews::merge_message(const wire::BorderLoads& message) {
+  version = std::max(version, {message.term(), message.revision()});
+  receipt = std::max(receipt, {message.received_term(), message.received_revision()});
+  requests_loads |= message.requests_loads();
+  requests_receipt |= message.requests_receipt();
+}
+
 std::vector<RegionMessage> BorderPublisher::make_messages(Epoch epoch,
-                                                          const PublicationRequests& requests) {
+                                                          std::map<RegionId, NeighbourNews> news,
+                                                          bool is_share_used) {
   std::vector<RegionMessage> messages;
   ++revision_;
-  ++publication_count_;
   for (std::size_t index = 0; index < network_.regions.size(); ++index) {
     const auto region = to_id<RegionId>(index);
-    const std::uint64_t phase = publication_count_ + index;
-    const bool is_urgent = publication_count_ == 1 || requests.for_all_loads.contains(region);
-    const bool is_due =
-        is_urgent || phase % publish_interval_epochs == 0 || requests.for_changes.contains(region);
-    if (region == region_ || !is_due) continue;
-    const bool complete = is_urgent || phase % repair_interval_epochs == 0 ||
-                          is_about_to_serve(network_.get_region(region), epoch);
-    append_messages(region, complete ? 0 : revision_ - 1, nullptr, messages);
+    if (region == region_) continue;
+    const NeighbourNews& received = news[region];
+    if (received.receipt.first == term_) shares_.handle_receipt(region, received.receipt.second);
+    const std::uint64_t phase = revision_ + index;
+    const bool is_urgent = revision_ == 1 || received.requests_loads;
+    const bool is_periodic = phase % publish_interval_epochs == 0;
+    wire::BorderLoads header;
+    header.set_requests_receipt(shares_.awaits_receipt(region) && (is_periodic || is_share_used));
+    if (!is_urgent && !is_periodic && !received.requests_receipt && !header.requests_receipt())
+      continue;
+    if (received.requests_receipt) {
+      header.set_received_term(received.version.first);
+      header.set_received_revision(received.version.second);
+    }
+    append_messages(region,
+                    is_urgent || phase % repair_interval_epochs == 0 ||
+                        is_about_to_serve(network_.get_region(region), epoch),
+                    header, messages);
   }
   return messages;
 }
 
-std::vector<RegionMessage> BorderPublisher::make_grant_messages(const BorderLockGrant& grant) {
-  std::vector<RegionMessage> messages;
-  ++revision_;
-  append_messages(grant.region, grant.known_revision, &grant.reply, messages);
-  return messages;
-}
-
-void BorderPublisher::append_messages(RegionId region, std::uint64_t known_revision,
-                                      const wire::BorderLockReply* lock_reply,
+void BorderPublisher::append_messages(RegionId region, bool is_complete,
+                                      const wire::BorderLoads& header,
                                       std::vector<RegionMessage>& messages) {
-  const bool complete = known_revision == 0;
   auto& sent = sent_loads_[region];
   std::vector<TileLoad> rows;
   for (const TileLoad& load : forecast_.get_border_loads(region)) {
-    SentLoad& entry = sent[load.tile];
-    if (entry.load != load) entry = {load, revision_};
-    if (entry.revision > known_revision || complete) rows.push_back(load);
+    if (std::exchange(sent[load.tile], load) != load || is_complete) rows.push_back(load);
   }
   std::ranges::sort(rows, {}, &TileLoad::tile);
 
   wire::Message message;
-  wire::BorderLoads& body = *message.mutable_border_loads();
+  wire::BorderLoads& body = *message.mutable_border_loads() = header;
   body.set_term(term_);
   body.set_revision(revision_);
-  if (lock_reply) *body.mutable_lock_reply() = *lock_reply;
   std::size_t sent_count = 0;
-  const auto advance_range = [&](auto& range) {
-    range.set_first_tile(range.end_tile());
-    range.set_end_tile(sent_count < rows.size() ? to_index(rows[sent_count].tile) : tile_count);
-  };
   const auto append_message = [&] {
     sent_count += body.tile_loads_size() / std::tuple_size_v<RowCodec<TileLoad>::Values>;
-    if (complete) advance_range(body);
-    if (lock_reply) advance_range(*body.mutable_lock_reply());
+    if (is_complete) {
+      body.set_first_tile(body.end_tile());
+      body.set_end_tile(sent_count < rows.size() ? to_index(rows[sent_count].tile) : tile_count);
+    }
     move_cell_rows(*messages.emplace_back(region, message).second.mutable_border_loads());
   };
   split_rows(rows, *body.mutable_tile_loads(), append_message);
-  if ((complete || lock_reply) && rows.empty()) append_message();
+  if (rows.empty() && (is_complete || header.ByteSizeLong() > 0)) append_message();
 }
 
 }  // namespace controller

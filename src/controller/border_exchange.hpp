@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "controller/border_shares.hpp"
 #include "controller/environment.hpp"
 #include "forecast/capacity_forecast.hpp"
 
@@ -19,48 +20,44 @@ using RegionMessage = std::pair<RegionId, wire::Message>;
 /// Returns the rows of tiles and cells, or nothing if one is malformed.
 std::optional<std::vector<TileLoad>> decode_border_loads(const wire::BorderLoads& message);
 
-/// The regions that get loads out of turn.
-struct PublicationRequests {
-  std::set<RegionId> for_all_loads;
-  std::set<RegionId> for_changes;
-};
+/// The term and the revision of a `wire::BorderLoads`.
+using PublicationVersion = std::pair<Term, std::uint64_t>;
 
-struct BorderLockGrant {
-  RegionId region{};
-  wire::BorderLockReply reply;
-  std::uint64_t known_revision = 0;  ///< 0 if `region` needs all loads.
+/// What one region has sent since the last publication.
+struct NeighbourNews {
+  void merge_message(const wire::BorderLoads& message);
+
+  PublicationVersion version;  ///< Of its loads.
+  PublicationVersion receipt;  ///< Of this region's loads.
+  bool requests_loads = false;
+  bool requests_receipt = false;
 };
 
 class BorderPublisher {
  public:
   BorderPublisher(const Network& network, RegionId region, Term term,
-                  const CapacityForecast& forecast)
-      : network_(network), region_(region), term_(term), forecast_(forecast) {}
+                  const CapacityForecast& forecast, BorderShares& shares)
+      : network_(network), region_(region), term_(term), forecast_(forecast), shares_(shares) {}
 
   /// Returns changed loads for some regions in turn, and now and then all loads, to repair losses.
   /// Every region gets all loads in the first call.
-  std::vector<RegionMessage> make_messages(Epoch epoch, const PublicationRequests& requests);
-  std::vector<RegionMessage> make_grant_messages(const BorderLockGrant& grant);
+  /// With `is_share_used`, requests wait for receipts, so those are requested at once.
+  std::vector<RegionMessage> make_messages(Epoch epoch, std::map<RegionId, NeighbourNews> news,
+                                           bool is_share_used);
+  std::uint64_t get_revision() const { return revision_; }
 
  private:
-  struct SentLoad {
-    TileLoad load;
-    std::uint64_t revision = 0;  ///< Of its last change.
-  };
-
-  /// Appends the loads that have changed after `known_revision`, or all loads if that is 0.
-  /// `lock_reply` can be null.
-  void append_messages(RegionId region, std::uint64_t known_revision,
-                       const wire::BorderLockReply* lock_reply,
+  /// Appends the changed loads or, if `is_complete`, all loads. `header` has the receipt fields.
+  void append_messages(RegionId region, bool is_complete, const wire::BorderLoads& header,
                        std::vector<RegionMessage>& messages);
 
   const Network& network_;
   RegionId region_;
   Term term_;
   const CapacityForecast& forecast_;
-  std::uint64_t revision_ = 0;
-  std::uint64_t publication_count_ = 0;  ///< The calls of `make_messages`.
-  std::map<RegionId, boost::unordered_flat_map<TileId, SentLoad>> sent_loads_;
+  BorderShares& shares_;
+  std::uint64_t revision_ = 0;  ///< Counts the calls of `make_messages`.
+  std::map<RegionId, boost::unordered_flat_map<TileId, TileLoad>> sent_loads_;
 };
 
 }  // namespace controller

@@ -11,6 +11,7 @@ void ChangeService::decide_increase(Proposal& proposal, const AdmissionVerdict& 
   if (entry.terms.min_rate_bps <= current_bps) return proposals_.release_proposal(entry.user);
   // With its old rank, the added rate would preempt minimums that were admitted before it.
   entry.set_admission_epoch(std::max<Epoch>(epoch, entry.admission_epoch));
+  proposal.stage = Proposal::Stage::reserving;
   reserve_rate(proposal, entry.terms.min_rate_bps - (entry.terms.max_links > 1 ? current_bps : 0));
 }
 
@@ -43,10 +44,13 @@ bool ChangeService::is_reserved_beside_floor(UserId id) const {
 
 bool ChangeService::try_confirm_reservation(Proposal& proposal, bool is_reserved) {
   const LedgerEntry& entry = proposal.entry;
-  if (is_reserved && (!proposal.extends_floor || is_reserved_beside_floor(entry.user))) return true;
+  if (is_reserved &&
+      (proposal.stage == Proposal::Stage::reserving || is_reserved_beside_floor(entry.user)))
+    return true;
   const std::uint32_t current_bps = environment_.ledger.find_entry(entry.user)->terms.min_rate_bps;
   if (entry.terms.max_links == 1 && current_bps > 0 &&
-      !std::exchange(proposal.extends_floor, true)) {
+      proposal.stage == Proposal::Stage::reserving) {
+    proposal.stage = Proposal::Stage::extending_floor;
     reserve_rate(proposal, entry.terms.min_rate_bps - current_bps);
     if (const scheduler::PlannedLink* floor = find_only_floor(entry.user)) {
       planner_.prefer_beam(environment_.network.get_reservation_id(entry.user), floor->node,

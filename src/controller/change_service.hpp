@@ -16,7 +16,7 @@ class ChangeService {
                 ProposalQueue& proposals)
       : environment_(environment), planner_(planner), loads_(loads), proposals_(proposals) {}
 
-  /// Continues the held `proposal` of an increase with the forecast's verdict.
+  /// Continues the held `proposal` of an increase with the registry's verdict.
   void decide_increase(Proposal& proposal, const AdmissionVerdict& verdict, Epoch epoch);
   /// Takes the result of the increase's reservation. Returns false after a refusal, or after
   /// another attempt: a single link that finds no room for its whole rate can still extend its

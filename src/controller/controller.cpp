@@ -70,7 +70,6 @@ class Controller final : public Node, private raft::Host {
     if (now >= replica_.get_next_timer()) replica_.handle_timer(now);
     update_leadership();
     if (leadership_ && now >= leadership_->get_next_timer()) leadership_->handle_timer();
-    if (leadership_) foreign_loads_.propose_loads(environment_);
     if (needs_warm_planner() && now >= next_preload_time_) {
       warm_planner_.continue_loading(get_epoch(clock_.get_time()) - 1);
       next_preload_time_ = now + preload_interval;
@@ -119,10 +118,6 @@ class Controller final : public Node, private raft::Host {
 
   std::optional<LeaderAudit> audit_users() const {
     return leadership_ ? leadership_->audit_users() : std::nullopt;
-  }
-
-  std::optional<std::vector<Shortfall>> list_shortfalls() const {
-    return leadership_ ? leadership_->get_forecast().get_shortfalls() : std::nullopt;
   }
 
   wire::LayoutAnswer answer_layout_query(const wire::LayoutQuery& query) {
@@ -192,8 +187,6 @@ class Controller final : public Node, private raft::Host {
     batch = layout_.apply_changes(batch);
     if (batch.empty()) return;
     terminal_copies_.apply_batch(batch);
-    const std::vector<TileLoad> foreign_loads = foreign_loads_.apply_batch(batch);
-    if (leadership_) leadership_->set_foreign_loads(foreign_loads);
     const std::vector<LedgerEntry> entries = decode_ledger_batch(batch);
     for (const LedgerEntry& entry : entries) ledger_.prefetch_index(entry.user);
     if (leadership_) leadership_->prefetch_commits(entries);
@@ -212,8 +205,7 @@ class Controller final : public Node, private raft::Host {
   }
 
   std::string save_snapshot() override {
-    return layout_.prepend_changes(
-        foreign_loads_.append_loads(terminal_copies_.append_copies(ledger_.finish_snapshot())));
+    return layout_.prepend_changes(terminal_copies_.append_copies(ledger_.finish_snapshot()));
   }
 
   void load_snapshot(std::string_view snapshot) override {
@@ -221,7 +213,6 @@ class Controller final : public Node, private raft::Host {
     warm_planner_.clear();
     ledger_ = {};
     terminal_copies_ = {};
-    foreign_loads_.clear_committed_loads();
     if (!snapshot.empty()) apply_entry(snapshot);
   }
 
@@ -242,8 +233,6 @@ class Controller final : public Node, private raft::Host {
       return handle_controller_message(envelope.source, message);
     if (envelope.source.role != Role::access_node || !envelope.gateway) return false;
     const auto node = to_id<AccessNodeId>(envelope.source.index);
-    if (message.has_relayed_border_loads())
-      return handle_relayed_border_loads(node, *envelope.gateway, message.relayed_border_loads());
     if (message.has_hello() && message.hello().term() == 0) {
       environment_.incarnations.add_incarnation(node, message.hello().incarnation(),
                                                 replica_.get_term());
@@ -305,23 +294,9 @@ class Controller final : public Node, private raft::Host {
     }
     const RegionId region =
         environment_.network.get_controller(to_id<ControllerId>(source.index)).region;
-    if (leadership_) leadership_->get_border_router().note_direct_message(region);
     if (message.has_border_loads()) return handle_border_loads(region, message.border_loads());
     if (!message.has_transfer() && !message.has_transfer_receipt()) return false;
     return !leadership_ || leadership_->handle_region_message(region, message);
-  }
-
-  bool handle_relayed_border_loads(AccessNodeId node, GatewayId gateway,
-                                   const wire::RelayedBorderLoads& relayed) {
-    if (relayed.source_region() >= network_.regions.size() ||
-        relayed.source_region() == to_index(region_) ||
-        relayed.destination_region() != to_index(region_)) {
-      return false;
-    }
-    const auto source = to_id<RegionId>(relayed.source_region());
-    if (leadership_ && (relayed.loads().has_lock_request() || relayed.loads().requests_loads()))
-      leadership_->get_border_router().add_detour(source, node, gateway);
-    return handle_border_loads(source, relayed.loads());
   }
 
   bool handle_border_loads(RegionId source, const wire::BorderLoads& message) {
@@ -417,10 +392,6 @@ void raise_replica_term(Node& node, Term min_term) {
 
 const controller::Ledger& get_replica_ledger(const Node& node) {
   return dynamic_cast<const controller::Controller&>(node).get_ledger();
-}
-
-std::optional<std::vector<Shortfall>> list_shortfalls(const Node& node) {
-  return dynamic_cast<const controller::Controller&>(node).list_shortfalls();
 }
 
 std::optional<LeaderAudit> audit_leader(const Node& node) {

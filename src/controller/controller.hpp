@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "core/node.hpp"
-#include "forecast/shortfall.hpp"
 #include "raft/membership.hpp"
 #include "topology/network.hpp"
 
@@ -39,10 +38,6 @@ wire::LayoutAnswer answer_layout_query(Node& node, const wire::LayoutQuery& quer
 
 /// Returns nothing unless `node` is a ready leader.
 std::optional<wire::LedgerAnswer> answer_ledger_query(Node& node, const wire::LedgerQuery& query);
-
-/// Returns where the minimums of the region that `node` leads will not fit, in order of time.
-/// Returns nothing unless it has forecast that in its term.
-std::optional<std::vector<Shortfall>> list_shortfalls(const Node& node);
 
 struct LeaderAudit {
   Term term = 0;

@@ -42,10 +42,6 @@ struct Environment {
   /// Timeouts use this time, up to which all datagrams that arrived have been handled.
   Time get_input_time() const { return get_time() - context.get_input_delay(); }
 
-  /// False before the split that creates the region `id`.
-  bool can_have_users(RegionId id, Epoch epoch) const {
-    return !network.get_region(id).parent || network.get_region(id).first_epoch <= epoch;
-  }
   bool is_user_of_host(UserId user, TerminalHostId host) const {
     return to_index(user) < network.get_end_user() && network.get_terminal_host(user) == host;
   }

@@ -8,8 +8,8 @@
 namespace skylease::controller {
 namespace {
 
-/// A shorter run ends within the orbit for which its minimums were admitted.
-constexpr Duration min_monitored_run_duration = 1h;
+/// An outdated count of the room suffices if it is this many times the other regions' shares.
+constexpr double min_room_factor = 8;
 
 }  // namespace
 
@@ -19,10 +19,8 @@ struct ForecastWorker::Batch {
   bool has_verdicts = false;
   bool is_periodic = false;
   bool publishes_loads = false;
-  PublicationRequests publication_requests;
-  std::optional<BorderLockGrant> lock_grant;  ///< Never in a periodic batch.
+  std::map<RegionId, NeighbourNews> news;
   std::vector<RegionMessage> messages;
-  std::optional<std::vector<Shortfall>> shortfalls;
   TaskId task_id;
   std::future<void> completion;
   std::size_t taken_count = 0;  ///< Of `commands`.
@@ -33,8 +31,9 @@ struct ForecastWorker::SharedState {
   SharedState(const Environment& environment, Epoch first_epoch)
       : forecast(environment.network, environment.options.tunables, environment.region,
                  {environment.options.run_end}),
-        borders(environment.network, environment.region, environment.replica.get_term(), forecast),
-        monitors_shortfalls(environment.options.run_end >= min_monitored_run_duration),
+        shares(environment.network, environment.region),
+        borders(environment.network, environment.region, environment.replica.get_term(), forecast,
+                shares),
         epoch(first_epoch) {}
 
   /// Returns false if the command needs another call.
@@ -49,13 +48,26 @@ struct ForecastWorker::SharedState {
       case ForecastCommand::Kind::admit:
         break;
     }
-    const std::optional<AdmissionVerdict> verdict = forecast.try_admit_request(command.load, epoch);
-    if (verdict) command.verdict = *verdict;
-    if (verdict && !verdict->admitted && command.fallback_terms) {
-      command.load.terms = *command.fallback_terms;
-      forecast.add_load(command.load);
+    const AdmissionLoad& load = command.load;
+    const double reserved_count = shares.count_reserved_users(load.tile, epoch);
+    if (reserved_count > 0 &&
+        min_room_factor * reserved_count >= forecast.count_spare_users(load)) {
+      // The evaluation also brings the count up to date.
+      const std::optional<AdmissionVerdict> verdict = forecast.try_evaluate_request(load, epoch);
+      if (!verdict) return false;
+      command.verdict = *verdict;
+      if (!verdict->admitted) return true;
+      if (reserved_count >= forecast.count_spare_users(load)) {
+        command.verdict = {.reason = AdmissionReason::commit_timeout};
+        is_share_used = true;
+        return true;
+      }
     }
-    return verdict.has_value();
+    const std::optional<AdmissionVerdict> verdict = forecast.try_admit_request(load, epoch);
+    if (!verdict) return false;
+    command.verdict = *verdict;
+    if (verdict->admitted) shares.add_admission(load.tile, borders.get_revision());
+    return true;
   }
 
   void run_batch(Batch& batch) {
@@ -66,26 +78,23 @@ struct ForecastWorker::SharedState {
       while (!is_cancelled && !try_run_command(command)) {
       }
     }
-    if (is_cancelled) return;
-    if (batch.lock_grant) batch.messages = borders.make_grant_messages(*batch.lock_grant);
-    if (!batch.is_periodic) return;
+    if (is_cancelled || !batch.is_periodic) return;
     forecast.advance_epoch(epoch);
     if (!batch.publishes_loads) return;
-    batch.messages = borders.make_messages(epoch, batch.publication_requests);
-    if (monitors_shortfalls) batch.shortfalls = forecast.monitor_shortfalls();
+    batch.messages =
+        borders.make_messages(epoch, std::move(batch.news), std::exchange(is_share_used, false));
   }
 
   CapacityForecast forecast;
+  BorderShares shares;
   BorderPublisher borders;
-  const bool monitors_shortfalls;
+  bool is_share_used = false;  ///< A request has been deferred since the last publication.
   std::atomic<Epoch> epoch;
   std::atomic<bool> is_cancelled = false;
 };
 
-ForecastWorker::ForecastWorker(const Environment& environment, const BorderRouter& router,
-                               Epoch epoch)
+ForecastWorker::ForecastWorker(const Environment& environment, Epoch epoch)
     : environment_(environment),
-      router_(router),
       state_(std::make_shared<SharedState>(environment, epoch)),
       open_batch_(std::make_shared<Batch>()) {
   start_batch();
@@ -112,12 +121,7 @@ void ForecastWorker::begin_epoch(Epoch epoch, bool publishes_loads) {
   if (std::exchange(has_periodic_batch_, true)) return;
   open_batch_->is_periodic = true;
   open_batch_->publishes_loads = publishes_loads;
-  open_batch_->publication_requests = std::exchange(publication_requests_, {});
-  start_batch();
-}
-
-void ForecastWorker::grant_lock(const BorderLockGrant& grant) {
-  open_batch_->lock_grant = grant;
+  if (publishes_loads) open_batch_->news = std::exchange(news_, {});
   start_batch();
 }
 
@@ -146,8 +150,8 @@ bool ForecastWorker::finish_batches() {
     if (batch.completion.valid()) {
       if (!environment_.context.is_task_complete(batch.task_id)) return false;
       batch.completion.get();
-      for (const auto& [region, message] : batch.messages) router_.send_message(region, message);
-      if (batch.shortfalls) shortfalls_ = std::move(batch.shortfalls);
+      for (const auto& [region, message] : batch.messages)
+        environment_.send_to_region(region, message);
       has_periodic_batch_ &= !batch.is_periodic;
     }
     for (; batch.has_verdicts && batch.taken_count < batch.commands.size(); ++batch.taken_count) {

@@ -23,14 +23,12 @@ Leadership::Leadership(Environment& environment, const EpochClock& clock,
       is_warm_(warm_planner != nullptr),
       owned_planner_(is_warm_ ? std::move(warm_planner) : make_planner(environment, epoch_)),
       sessions_(environment, planner_),
-      forecast_(environment, border_router_, epoch_),
+      forecast_(environment, epoch_),
       loads_(environment, forecast_),
       proposals_(environment),
       downlinks_(environment),
       transfers_(environment, proposals_),
-      admissions_(environment, planner_, loads_, recovery_, border_locks_, proposals_, downlinks_,
-                  transfers_),
-      uplinks_(environment, planner_, proposals_, downlinks_, admissions_, transfers_),
+      uplinks_(environment, planner_, proposals_, downlinks_, admissions_, users_, transfers_),
       fencer_(environment, loads_, sessions_),
       inherited_users_(is_warm_ ? adopt_warm_planner() : environment.ledger.list_users()),
       next_timer_(environment.get_time()) {
@@ -41,7 +39,7 @@ Leadership::Leadership(Environment& environment, const EpochClock& clock,
 std::vector<UserId> Leadership::adopt_warm_planner() {
   std::vector<UserId> departing_users;
   for (const LedgerEntry& entry : environment_.ledger.get_entries()) {
-    if (entry.state == LedgerState::admitted) admissions_.adopt_user(entry);
+    if (entry.state == LedgerState::admitted) users_.adopt_user(entry);
     if (entry.state == LedgerState::transferring || entry.state == LedgerState::transferred)
       departing_users.push_back(entry.user);
   }
@@ -100,8 +98,9 @@ void Leadership::handle_commit(const LedgerEntry& entry) {
   if (users_loaded_ && environment_.replica.is_ready()) {
     admissions_.handle_commit(entry);
   } else {
-    admissions_.load_entry(entry);
+    users_.load_entry(entry);
   }
+  holds_.handle_commit(entry);
   transfers_.handle_commit(entry);
   sweeper_.handle_commit(entry);
 }
@@ -134,8 +133,7 @@ void Leadership::set_foreign_loads(std::span<const TileLoad> loads) {
 
 void Leadership::handle_border_loads(RegionId source, const wire::BorderLoads& message) {
   recovery_.handle_border_loads(source, message);
-  border_locks_.handle_border_loads(source, message);
-  if (message.requests_loads()) forecast_.request_publication(source);
+  forecast_.handle_border_loads(source, message);
 }
 
 void Leadership::handle_timer() {
@@ -158,15 +156,18 @@ void Leadership::handle_timer() {
     spdlog::info("read the leases {} ms after the vote began", (started - start_time_) / 1ms);
 
   if (users_loaded_) uplinks_.process_queue(get_slice_deadline(admission_slice_duration));
-  if (can_admit()) admissions_.process_queues(get_slice_deadline(admission_slice_duration));
+  if (can_admit()) {
+    admissions_.handle_blocked_requests();
+    evaluator_.process_queues(get_slice_deadline(admission_slice_duration));
+  }
+  if (users_loaded_ && environment_.replica.is_ready()) holds_.handle_timer(epoch_);
   proposals_.flush_proposals();
   transfers_.send_redirect_notices();
   flush_downlinks();
   registry_.handle_timer();
   if (!users_loaded_) load_users(environment_.get_time() + slice_duration);
   recovery_.update_state(epoch_, can_admit() && environment_.replica.has_applied_earlier_terms() &&
-                                     !admissions_.has_unregistered_users());
-  if (recovery_.has_own_loads()) border_locks_.update_locks(epoch_);
+                                     !users_.has_unregistered_users());
   if (users_loaded_ && periodic) forecast_.begin_epoch(epoch_, recovery_.has_own_loads());
   forecast_.finish_batches();
   if (!is_busy()) last_idle_time_ = started;
@@ -198,7 +199,7 @@ Time Leadership::get_slice_deadline(Duration duration) const {
 }
 
 bool Leadership::is_busy() const {
-  return !can_admit() || admissions_.has_unregistered_users() ||
+  return !can_admit() || users_.has_unregistered_users() ||
          proposals_.size() >= environment_.get_limits().burst_proposal_count;
 }
 
@@ -211,7 +212,7 @@ bool Leadership::has_time_before_pass() const {
 }
 
 std::optional<LeaderAudit> Leadership::audit_users() const {
-  if (!users_loaded_ || !environment_.replica.is_ready() || admissions_.has_unregistered_users())
+  if (!users_loaded_ || !environment_.replica.is_ready() || users_.has_unregistered_users())
     return std::nullopt;
   LeaderAudit audit{term_};
   for (std::uint32_t index = 0; index < environment_.network.get_end_user(); ++index) {
@@ -228,14 +229,13 @@ Duration Leadership::get_tick_interval() const {
   const bool is_loading =
       users_loaded_ ? uplinks_.has_due_batches() : loaded_entry_count_ < inherited_users_.size();
   if (is_loading) return 0ms;
-  return can_admit() && admissions_.has_queued_users() ? admission_slice_duration
-                                                       : leader_tick_interval;
+  return can_admit() && evaluator_.has_queued_users() ? admission_slice_duration
+                                                      : leader_tick_interval;
 }
 
 void Leadership::flush_downlinks() {
-  const Duration request_time = time_per_request * uplinks_.estimate_queued_row_count() +
-                                admissions_.estimate_backlog() +
-                                border_locks_.get_longest_wait(get_epoch(environment_.get_time()));
+  const Duration request_time =
+      time_per_request * uplinks_.estimate_queued_row_count() + evaluator_.estimate_backlog();
   // A leader with an incomplete ledger discards new requests, so it needs their repeats.
   const bool postpones_repeats = request_time >= epoch_duration && environment_.replica.is_ready();
   const Backlog backlog{request_time + time_per_review * planner_.get_queued_review_count(),
@@ -257,7 +257,9 @@ void Leadership::begin_epoch(Epoch epoch) {
   epoch_ = epoch;
   planner_.begin_epoch(epoch);
   loads_.reassign_cells(environment_.ledger, planner_, epoch, environment_.get_limits());
-  admissions_.begin_epoch(epoch);
+  evaluator_.begin_epoch(epoch);
+  admissions_.handle_blocked_requests();
+  users_.begin_epoch(epoch);
   transfers_.begin_epoch(epoch);
   if (users_loaded_) sweeper_.begin_epoch(epoch);
   sessions_.begin_epoch(epoch);
@@ -273,7 +275,7 @@ void Leadership::run_pass(bool periodic) {
       {.periodic = periodic,
        .is_settling = sessions_.is_settling(),
        .has_responsive_node = sessions_.has_responsive_node(),
-       .has_newcomers = admissions_.has_queued_users(),
+       .has_newcomers = evaluator_.has_queued_users(),
        .urgent_user_count = planner_.get_urgent_user_count(),
        .has_input_backlog = environment_.context.get_input_delay() > epoch_duration});
   if (!lowest_priority) {
@@ -301,8 +303,8 @@ void Leadership::run_pass(bool periodic) {
     sessions_.duplicate_next_plans();
   }
   sessions_.send_plans(pass_, plan_epoch, periodic);
-  for (const scheduler::UserEvent& event : result.events) admissions_.handle_planner_event(event);
-  admissions_.handle_planned_users(result.watched_users);
+  for (const scheduler::UserEvent& event : result.events) evaluator_.handle_planner_event(event);
+  users_.handle_planned_users(result.watched_users);
 }
 
 void Leadership::record_epoch(Time started) {

@@ -45,16 +45,12 @@ class Leadership {
   void set_foreign_loads(std::span<const TileLoad> loads);
   /// Call after `set_foreign_loads` with the loads of `message`.
   void handle_border_loads(RegionId source, const wire::BorderLoads& message);
-  BorderRouter& get_border_router() { return border_router_; }
 
-  void handle_network_change() {
-    planner_.handle_network_change();
-    border_locks_.handle_network_change();
-  }
+  void handle_network_change() { planner_.handle_network_change(); }
   void handle_timer();
   Time get_next_timer() const { return next_timer_; }
 
-  bool awaits_first_lease(UserId user) const { return admissions_.awaits_first_lease(user); }
+  bool awaits_first_lease(UserId user) const { return users_.awaits_first_lease(user); }
   Term get_term() const { return term_; }
   std::size_t get_user_count() const { return planner_.get_user_count(); }
   /// True while the leader takes over the region or works on a burst of requests.
@@ -64,7 +60,6 @@ class Leadership {
   /// True if a call of some tens of milliseconds would not delay the periodic pass.
   bool has_time_before_pass() const;
   std::optional<LeaderAudit> audit_users() const;
-  const ForecastWorker& get_forecast() const { return forecast_; }
   const SplitSweeper& get_sweeper() const { return sweeper_; }
 
  private:
@@ -90,19 +85,28 @@ class Leadership {
   std::unique_ptr<scheduler::Planner> owned_planner_;
   scheduler::Planner& planner_ = *owned_planner_;
   SessionTable sessions_;
-  BorderRouter border_router_{environment_, sessions_};
   ForecastWorker forecast_;
   LoadRegistry loads_;
-  LoadRecovery recovery_{environment_, planner_, border_router_};
-  BorderLockTable border_locks_{environment_, forecast_, border_router_};
+  LoadRecovery recovery_{environment_, planner_};
+  rpc::Endpoint registry_endpoint_{environment_.context, environment_.options.address,
+                                   [this](const rpc::Ticket& ticket, const std::string& request) {
+                                     registry_.handle_call(ticket, request);
+                                   }};
+  HoldClient holds_{environment_, planner_, registry_endpoint_};
   ProposalQueue proposals_;
   DownlinkQueue downlinks_;
   TransferService transfers_;
-  AdmissionService admissions_;
+  ChangeService changes_{environment_, planner_, loads_, proposals_};
+  AdmissionParts parts_{environment_, planner_,   loads_,     recovery_, holds_,
+                        proposals_,   downlinks_, transfers_, changes_};
+  ServedUsers users_{parts_};
+  RequestEvaluator evaluator_{parts_, users_};
+  AdmissionService admissions_{parts_, users_, evaluator_};
   SplitSweeper sweeper_{environment_, planner_, transfers_};
   UplinkIntake uplinks_;
   AdvanceFencer fencer_;
-  RegistryService registry_{environment_, planner_, transfers_, admissions_, downlinks_};
+  RegistryService registry_{environment_, planner_,   transfers_,
+                            admissions_,  downlinks_, registry_endpoint_};
   PassSchedule schedule_{environment_.get_limits()};
 
   /// The ledger's users when the term began. Their order keeps those of a tile together in memory.

@@ -8,43 +8,22 @@
 #include "core/prefetch.hpp"
 #include "core/work.hpp"
 #include "raft/host.hpp"
-#include "topology/tiles.hpp"
 
 namespace skylease {
 
-using controller::LedgerEntry;
-using controller::LedgerState;
+/// A row of format version 3, which has an unused tile in place of `redirected_sequence`.
+struct Version3Entry : LedgerEntry {};
 
-// A ledger row is a request row followed by the outcome, whose tile is not read.
-auto RowCodec<LedgerEntry>::encode_row(const LedgerEntry& row) -> Values {
-  return join_values(
-      RowCodec<AdmissionRequest>::encode_row({row.make_report(), row.sequence, false, row.terms}),
-      std::array{row.transfer_count, to_index(row.state), to_index(row.reason),
-                 to_index(row.destination), row.admission_epoch, to_index(row.tile),
-                 to_index(row.change_refusal)});
-}
-
-std::optional<LedgerEntry> RowCodec<LedgerEntry>::decode_row(const Values& values) {
-  const auto [head, tail] = split_values<7>(values);
-  const auto request = RowCodec<AdmissionRequest>::decode_row(head);
-  const auto [transfer_count, state, reason, destination, admission_epoch, unused_tile,
-              change_refusal] = tail;
-  if (!request || unused_tile >= tile_count || state > to_index(LedgerState::transferred) ||
-      std::max(reason, change_refusal) > to_index(AdmissionReason::commit_timeout)) {
-    return std::nullopt;
+template <>
+struct RowCodec<Version3Entry> {
+  using Values = RowCodec<LedgerEntry>::Values;
+  static std::optional<Version3Entry> decode_row(const Values& values) {
+    auto entry = RowCodec<LedgerEntry>::decode_row(values);
+    if (!entry) return std::nullopt;
+    entry->redirected_sequence = 0;
+    return Version3Entry{*entry};
   }
-  LedgerEntry entry{request->report.user,
-                    request->sequence,
-                    transfer_count,
-                    to_id<LedgerState>(state),
-                    to_id<AdmissionReason>(reason),
-                    to_id<RegionId>(destination),
-                    request->terms};
-  entry.set_report(request->report);
-  entry.admission_epoch = admission_epoch;
-  entry.change_refusal = to_id<AdmissionReason>(change_refusal);
-  return entry;
-}
+};
 
 /// A row of format version 2, whose terms are `min_rate_bps`, `max_links`, `protection` and
 /// `require_protection`, and which ends before `change_refusal`.
@@ -60,7 +39,7 @@ struct RowCodec<Version2Entry> {
     const auto current_terms =
         RowCodec<ServiceTerms>::encode_row({terms[0], static_cast<std::uint8_t>(terms[1]),
                                             to_id<Protection>(terms[2]), terms[3] != 0});
-    const auto entry = RowCodec<LedgerEntry>::decode_row(
+    const auto entry = RowCodec<Version3Entry>::decode_row(
         join_values(join_values(head, current_terms), join_values(outcome, std::array{0U})));
     return entry ? std::optional(Version2Entry{*entry}) : std::nullopt;
   }
@@ -83,32 +62,11 @@ struct RowCodec<Version1Entry> {
 namespace controller {
 namespace {
 
-constexpr std::uint32_t format_version = 3;
+constexpr std::uint32_t format_version = 4;
 /// Several Raft entries, so that a snapshot overtakes an admission burst. It takes about 70 us.
 constexpr std::size_t entries_per_snapshot_step = 512;
 
 }  // namespace
-
-void LedgerEntry::set_report(const TerminalReport& report) {
-  tile = report.tile;
-  lat_deg = report.lat_deg;
-  lon_deg = report.lon_deg;
-  // Rain affects satellite links only, so this is the lasting part of the loss.
-  loss_db = std::min(report.satellite_loss_db, report.cell_loss_db);
-  rain_loss_db = report.satellite_loss_db - loss_db;
-  moving = report.moving;
-}
-
-TerminalReport LedgerEntry::make_report() const {
-  // A best-effort user in clear sky need not report to a new leader, so its rain would never end.
-  return {.user = user,
-          .tile = tile,
-          .lat_deg = lat_deg,
-          .lon_deg = lon_deg,
-          .satellite_loss_db = loss_db + (terms.min_rate_bps > 0 ? rain_loss_db : 0),
-          .cell_loss_db = loss_db,
-          .moving = moving};
-}
 
 std::vector<std::string> encode_ledger_batches(std::span<const LedgerEntry> entries) {
   constexpr std::size_t budget_bytes = raft::max_entry_bytes - 128;
@@ -126,6 +84,9 @@ std::vector<LedgerEntry> decode_ledger_batch(std::string_view bytes) {
   const bool is_parsed = batch.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
   if (is_parsed && batch.format_version() == format_version) {
     if (auto entries = decode_rows<LedgerEntry>(batch.entries())) return std::move(*entries);
+  } else if (is_parsed && batch.format_version() == 3) {
+    if (const auto entries = decode_rows<Version3Entry>(batch.entries()))
+      return {entries->begin(), entries->end()};
   } else if (is_parsed && batch.format_version() == 2) {
     if (const auto entries = decode_rows<Version2Entry>(batch.entries()))
       return {entries->begin(), entries->end()};

@@ -36,14 +36,11 @@ bool LoadRecovery::request_foreign_loads(Epoch epoch) {
   bool is_complete = true;
   for (std::size_t index = 0; index < environment_.network.regions.size(); ++index) {
     const auto id = to_id<RegionId>(index);
-    const bool can_have_users = environment_.can_have_users(id, epoch);
+    const bool can_have_users = environment_.network.regions[index].can_have_users(epoch);
     if (id == environment_.region || !can_have_users || published_tiles_[id].is_complete())
       continue;
     is_complete = false;
-    const bool is_overdue =
-        deadline_epoch_ && !has_all_loads_ &&
-        epoch + inherited_state_timeout_epochs >= *deadline_epoch_ + offer_interval_epochs;
-    if (is_due) router_.send_request(id, request, is_overdue);
+    if (is_due) environment_.send_to_region(id, request);
   }
   return is_complete;
 }

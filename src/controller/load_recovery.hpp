@@ -5,7 +5,7 @@
 #include <deque>
 #include <map>
 
-#include "controller/border_router.hpp"
+#include "controller/environment.hpp"
 #include "controller/tile_coverage.hpp"
 #include "scheduler/planner.hpp"
 
@@ -15,9 +15,8 @@ namespace skylease::controller {
 /// load then counts.
 class LoadRecovery {
  public:
-  LoadRecovery(const Environment& environment, const scheduler::Planner& planner,
-               BorderRouter& router)
-      : environment_(environment), planner_(planner), router_(router) {}
+  LoadRecovery(const Environment& environment, const scheduler::Planner& planner)
+      : environment_(environment), planner_(planner) {}
 
   /// Call for each served entry that an earlier leader decided.
   void add_inherited_user(const LedgerEntry& entry);
@@ -37,7 +36,6 @@ class LoadRecovery {
 
   const Environment& environment_;
   const scheduler::Planner& planner_;
-  BorderRouter& router_;
   std::deque<UserId> unreported_users_;
   /// The tiles that each region has published in this term.
   std::map<RegionId, TileCoverage> published_tiles_;

@@ -44,24 +44,17 @@ bool LoadRegistry::have_same_cells(const TerminalReport& first, const TerminalRe
   return first_load.cell == second_load.cell && first_load.backup_cell == second_load.backup_cell;
 }
 
-void LoadRegistry::request_admission(const LedgerEntry& entry, float satellite_loss_db) {
+void LoadRegistry::request_admission(const LedgerEntry& entry, float satellite_loss_db,
+                                     std::uint64_t serial) {
   AdmissionLoad load = make_load(entry.make_report(), entry.terms, entry.loss_db);
   load.rain_loss_db = satellite_loss_db - load.loss_db;
-  ForecastCommand command{Kind::admit, entry.user, load};
-  if (loads_.contains(entry.user)) {
-    command.fallback_terms = loads_.get_value(entry.user).terms;
-    remove_user(entry.user);
-  }
-  forecast_.push_command(command);
+  forecast_.push_command({Kind::admit, entry.user, load, serial});
 }
 
-std::optional<ForecastCommand> LoadRegistry::take_verdict() {
-  const std::optional<ForecastCommand> command = forecast_.take_verdict();
-  if (!command || (!command->verdict.admitted && !command->fallback_terms)) return command;
-  remove_user(command->user);
-  loads_.insert_value(command->user, command->load);
-  mark_populated(command->load.tile);
-  return command;
+void LoadRegistry::keep_load(const ForecastCommand& admission) {
+  remove_user(admission.user);
+  loads_.insert_value(admission.user, admission.load);
+  mark_populated(admission.load.tile);
 }
 
 void LoadRegistry::add_user(const LedgerEntry& entry) {
@@ -72,15 +65,16 @@ void LoadRegistry::add_user(const LedgerEntry& entry) {
   mark_populated(load.tile);
 }
 
-void LoadRegistry::update_user(const TerminalReport& location) {
-  if (!loads_.contains(location.user)) return;
+bool LoadRegistry::update_user(const TerminalReport& location) {
+  if (!loads_.contains(location.user)) return false;
   AdmissionLoad& load = loads_.get_value(location.user);
   const AdmissionLoad located = make_load(location, load.terms, load.loss_db);
-  if (located == load) return;
+  if (located == load) return false;
   push_command(Kind::remove, location.user, load);
   load = located;
   push_command(Kind::add, location.user, load);
   mark_populated(load.tile);
+  return true;
 }
 
 void LoadRegistry::change_terms(UserId user, const ServiceTerms& terms) {

@@ -1,4 +1,4 @@
-// Keeps the capacity forecast equal to the sum of the region's users.
+// Keeps the region's forecast of best effort equal to the sum of the region's users.
 #pragma once
 
 #include <bitset>
@@ -17,14 +17,19 @@ class LoadRegistry {
  public:
   LoadRegistry(const Environment& environment, ForecastWorker& forecast);
 
-  /// Asks for a verdict. The user has a load once `take_verdict` has returned one that admits it.
-  /// The request replaces a load that the user has, whose terms return after a refusal.
-  void request_admission(const LedgerEntry& entry, float satellite_loss_db);
+  /// Asks for a verdict on the best-effort `entry`.
+  void request_admission(const LedgerEntry& entry, float satellite_loss_db, std::uint64_t serial);
   /// Returns the next verdict that the forecast has reached, in the order of the requests.
-  std::optional<ForecastCommand> take_verdict();
+  std::optional<ForecastCommand> take_verdict() { return forecast_.take_verdict(); }
+  /// One of these two must follow a verdict that admits its user, which has no load until then.
+  void keep_load(const ForecastCommand& admission);
+  void discard_load(const ForecastCommand& admission) {
+    push_command(ForecastCommand::Kind::remove, admission.user, admission.load);
+  }
   void add_user(const LedgerEntry& entry);
   /// These three have no effect on a user without a load.
-  void update_user(const TerminalReport& location);
+  /// The first returns true if the load has changed.
+  bool update_user(const TerminalReport& location);
   void change_terms(UserId user, const ServiceTerms& terms);
   void remove_user(UserId user);
 

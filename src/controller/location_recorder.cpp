@@ -50,7 +50,7 @@ bool LocationRecorder::try_propose_location(UserId id) {
     transfers_.handle_report(report);
   } else if (const TerminalReport previous = committed->make_report();
              has_moved(previous, report) || changes_charged_rain(previous, *user)) {
-    Proposal proposal{.entry = *committed, .is_location_update = true};
+    Proposal proposal{.entry = *committed, .kind = Proposal::Kind::location_update};
     proposal.entry.set_report(report);
     proposals_.submit_proposal(proposal);
   }

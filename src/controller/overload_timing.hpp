@@ -14,6 +14,12 @@ inline constexpr Duration max_newcomer_wait = 7s;
 /// A committed admission cannot be refused. If no pass reaches its user in this time, as when no
 /// access node responds, it is acknowledged so that the terminal can claim units.
 inline constexpr Duration max_first_plan_wait = 10s;
+/// Best effort that exceeds its region's share of the room is evaluated again at this interval...
+inline constexpr Epoch share_retry_epochs = 2;
+/// ...and refused after this time.
+inline constexpr Duration max_share_wait = 4s;
+/// An increase blocks the moves and transfers of its user, so it waits this long for a hold.
+inline constexpr Duration max_increase_wait = 2s;
 
 /// A terminal is owed a committed answer this long after its first `commit_timeout`.
 inline constexpr Duration decision_deadline = 20s;

@@ -9,18 +9,37 @@
 namespace skylease::controller {
 
 struct Proposal {
+  enum class Kind : std::uint8_t {
+    decision,         ///< On a request or a release, or a step of a transfer to another region.
+    change,           ///< An admitted user has requested other terms.
+    arrival,          ///< Another region transfers the user.
+    location_update,  ///< `entry` differs from the committed one only in its report.
+  };
+
+  /// A later request cancels a proposal in any stage before `committing`.
+  enum class Stage : std::uint8_t {
+    queued,
+    evaluating,       ///< It awaits the verdict of the region's forecast, or a hold.
+    reserving,        ///< It awaits the access nodes.
+    extending_floor,  ///< Likewise, but a single link reserves only its added rate.
+    committing,
+    outdated,  ///< It is being committed, and the terminal has sent a release since.
+  };
+
+  bool is_change() const { return kind == Kind::change; }
+  bool is_decided() const { return stage >= Stage::committing; }
+
   LedgerEntry entry;
   /// The access node that delivered the request, if a request caused the entry.
   std::optional<AccessNodeId> uplink_node;
   TerminalReport report;
   std::uint64_t report_version = 0;
-  /// If positive, `entry` is unchanged, and its commit redirects the request with this number.
+  /// If positive, the commit of `entry` redirects the request with this number.
   std::uint32_t redirected_sequence = 0;
-  bool is_released = false;         ///< The terminal has sent a release since this request.
-  bool is_change = false;           ///< An admitted user has requested other terms.
-  bool extends_floor = false;       ///< A single link reserves only its added rate.
-  bool is_arrival = false;          ///< Another region transfers the user.
-  bool is_location_update = false;  ///< `entry` differs from the committed one only in its report.
+  Kind kind = Kind::decision;
+  Stage stage = Stage::queued;
+  std::uint64_t serial = 0;          ///< Tells the held proposals of one user apart.
+  std::optional<Epoch> start_epoch;  ///< When it was first evaluated.
 };
 
 class ProposalQueue {
@@ -38,14 +57,20 @@ class ProposalQueue {
   }
 
   /// Blocks other decisions on the user until `release_proposal`.
-  void hold_proposal(const Proposal& proposal) {
+  void hold_proposal(Proposal proposal) {
+    proposal.serial = ++last_serial_;
     proposals_.insert_value(proposal.entry.user, proposal);
   }
   Proposal& get_proposal(UserId user) { return proposals_.get_value(user); }
-  void release_proposal(UserId user) { unproposed_.push_back(get_proposal(user).entry); }
+  Proposal* find_proposal(UserId user) { return proposals_.find_value(user); }
+  void release_proposal(UserId user) {
+    Proposal& proposal = get_proposal(user);
+    proposal.stage = Proposal::Stage::committing;
+    unproposed_.push_back(proposal.entry);
+  }
   void submit_proposal(const Proposal& proposal) {
     hold_proposal(proposal);
-    unproposed_.push_back(proposal.entry);
+    release_proposal(proposal.entry.user);
   }
 
   /// Passes the released entries to Raft.
@@ -63,13 +88,14 @@ class ProposalQueue {
     unproposed_.clear();
   }
 
-  /// Removes and returns the proposal whose entry has been committed.
+  /// Removes and returns the proposal whose entry has been committed, or was never released.
   Proposal take_proposal(UserId user) { return proposals_.take_value(user); }
 
  private:
   const Environment& environment_;
   UserTable<Proposal> proposals_;
   std::vector<LedgerEntry> unproposed_;
+  std::uint64_t last_serial_ = 0;
   Time next_flush_time_ = Time::min();
 };
 

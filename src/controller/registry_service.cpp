@@ -20,13 +20,12 @@ constexpr int max_rows_per_page = 1000;
 
 RegistryService::RegistryService(const Environment& environment, const scheduler::Planner& planner,
                                  const TransferService& transfers, AdmissionService& admissions,
-                                 DownlinkQueue& downlinks)
+                                 DownlinkQueue& downlinks, rpc::Endpoint& endpoint)
     : environment_(environment),
       planner_(planner),
       transfers_(transfers),
       admissions_(admissions),
-      endpoint_(environment.context, environment.options.address,
-                std::bind_front(&RegistryService::handle_call, this)) {
+      endpoint_(endpoint) {
   downlinks.set_answer_observer([this](const Answer& answer) { handle_answer(answer); });
 }
 
@@ -70,7 +69,7 @@ bool RegistryService::handle_request(const wire::MeasuredRequest& measured) {
   }
   if (measured.is_inquiry() && (!entry || entry->sequence < request.sequence)) return true;
   // Only a terminal can measure the losses at which a new minimum is charged.
-  const LedgerEntry* const current = transfers_.find_current_entry(user);
+  const LedgerEntry* const current = transfers_.find_current_entry(user, request.sequence);
   const bool is_first_decision =
       !current || (current->sequence < request.sequence && !current->is_served() &&
                    current->state != LedgerState::transferred);

@@ -16,11 +16,13 @@ class RegistryService {
  public:
   RegistryService(const Environment& environment, const scheduler::Planner& planner,
                   const TransferService& transfers, AdmissionService& admissions,
-                  DownlinkQueue& downlinks);
+                  DownlinkQueue& downlinks, rpc::Endpoint& endpoint);
 
   /// Returns false if `payload` is malformed.
   bool handle_message(NodeAddress source, std::string_view payload, const TerminalCopyTable& copies,
                       bool is_ready);
+  /// The request handler of `endpoint`.
+  void handle_call(const rpc::Ticket& ticket, const std::string& request);
   /// Call after the answers of a timer call were queued.
   void handle_timer();
 
@@ -30,7 +32,6 @@ class RegistryService {
     Time expiry{};
   };
 
-  void handle_call(const rpc::Ticket& ticket, const std::string& request);
   bool handle_request(const wire::MeasuredRequest& measured);
   void handle_answer(const Answer& answer);
   void flush_answers();
@@ -42,7 +43,7 @@ class RegistryService {
   const scheduler::Planner& planner_;
   const TransferService& transfers_;
   AdmissionService& admissions_;
-  rpc::Endpoint endpoint_;
+  rpc::Endpoint& endpoint_;
   const TerminalCopyTable* copies_ = nullptr;  ///< Null while the leader is not ready.
   boost::unordered_flat_map<UserId, AwaitedAnswer> awaited_answers_;
   std::deque<wire::UserDecision> unsent_answers_;

@@ -29,15 +29,6 @@ NodeSession* SessionTable::find_session(AccessNodeId node) {
   return found == sessions_.end() ? nullptr : &found->second.session;
 }
 
-std::optional<AccessNodeId> SessionTable::find_next_responsive_node(AccessNodeId previous) const {
-  auto next = sessions_.upper_bound(previous);
-  for (std::size_t count = 0; count < sessions_.size(); ++count, ++next) {
-    if (next == sessions_.end()) next = sessions_.begin();
-    if (next->second.session.is_responsive(environment_.get_input_time())) return next->first;
-  }
-  return std::nullopt;
-}
-
 void SessionTable::open_new_sessions() {
   const std::set<AccessNodeId>& nodes = planner_.get_needed_nodes();
   if (std::exchange(needed_count_, nodes.size()) == nodes.size()) return;

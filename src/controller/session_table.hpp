@@ -15,8 +15,6 @@ class SessionTable {
   /// Returns the session with `node`, which is opened if there is none, and keeps it from idling.
   NodeSession& open_session(AccessNodeId node);
   NodeSession* find_session(AccessNodeId node);
-  /// Returns the first responsive access node after `previous`, in cyclic order.
-  std::optional<AccessNodeId> find_next_responsive_node(AccessNodeId previous) const;
 
   /// Opens the sessions that the planner needs, and closes idle ones.
   void begin_epoch(Epoch epoch);

@@ -48,6 +48,13 @@ const LedgerEntry* TransferService::find_current_entry(UserId user) const {
   return is_obsolete ? nullptr : entry;
 }
 
+const LedgerEntry* TransferService::find_current_entry(UserId user, std::uint32_t sequence) const {
+  const LedgerEntry* entry = environment_.ledger.find_entry(user);
+  return entry && sequence <= std::max(entry->sequence, entry->redirected_sequence)
+             ? entry
+             : find_current_entry(user);
+}
+
 void TransferService::queue_redirect_notice(const LedgerEntry& entry) {
   redirect_notices_[entry.destination].push_back(entry);
 }
@@ -77,7 +84,7 @@ void TransferService::handle_transfer(RegionId source, std::span<const LedgerEnt
     } else if (!proposals_.contains(entry.user)) {
       entry.state = LedgerState::admitted;
       proposals_.submit_proposal(
-          {.entry = entry, .report = entry.make_report(), .is_arrival = true});
+          {.entry = entry, .report = entry.make_report(), .kind = Proposal::Kind::arrival});
     }
   }
   if (!receipts.empty()) environment_.send_to_region(source, message);

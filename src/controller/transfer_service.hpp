@@ -22,6 +22,9 @@ class TransferService {
   void redirect_request(Proposal proposal);
   /// Returns the user's committed entry, or null if it has none or an obsolete redirect.
   const LedgerEntry* find_current_entry(UserId user) const;
+  /// The same for the request `sequence`. A redirect stays in force for each number that it can
+  /// have answered, because another region can have decided or released that request.
+  const LedgerEntry* find_current_entry(UserId user, std::uint32_t sequence) const;
   /// Sends a committed `transferred` entry to its destination, in the next `send_redirect_notices`.
   /// A redirect that the destination has for the user is obsolete unless it has a higher version.
   void queue_redirect_notice(const LedgerEntry& entry);

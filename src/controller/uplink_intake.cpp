@@ -14,12 +14,14 @@ constexpr std::size_t max_rows_per_batch =
 
 UplinkIntake::UplinkIntake(Environment& environment, scheduler::Planner& planner,
                            const ProposalQueue& proposals, DownlinkQueue& downlinks,
-                           AdmissionService& admissions, TransferService& transfers)
+                           AdmissionService& admissions, ServedUsers& users,
+                           TransferService& transfers)
     : environment_(environment),
       planner_(planner),
       proposals_(proposals),
       downlinks_(downlinks),
       admissions_(admissions),
+      users_(users),
       transfers_(transfers) {}
 
 bool UplinkIntake::handle_uplink(AccessNodeId node, const wire::Uplink& uplink) {
@@ -117,7 +119,7 @@ void UplinkIntake::apply_reports(std::span<const TerminalReport> reports, std::u
                                  AccessNodeId node) {
   planner_.prefetch_users(reports);
   for (const TerminalReport& report : reports) {
-    admissions_.handle_report(report, version, node);
+    users_.handle_report(report, version, node);
     const scheduler::UserState* user = report.moving ? planner_.find_user(report.user) : nullptr;
     if (user && user->report_version == version) transfers_.handle_report(report);
   }

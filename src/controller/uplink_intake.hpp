@@ -13,7 +13,7 @@ class UplinkIntake {
  public:
   UplinkIntake(Environment& environment, scheduler::Planner& planner,
                const ProposalQueue& proposals, DownlinkQueue& downlinks,
-               AdmissionService& admissions, TransferService& transfers);
+               AdmissionService& admissions, ServedUsers& users, TransferService& transfers);
 
   /// Returns false if `uplink` is malformed. Waiting batches are validated and counted later.
   bool handle_uplink(AccessNodeId node, const wire::Uplink& uplink);
@@ -48,6 +48,7 @@ class UplinkIntake {
   const ProposalQueue& proposals_;
   DownlinkQueue& downlinks_;
   AdmissionService& admissions_;
+  ServedUsers& users_;
   TransferService& transfers_;
   wire::UplinkBatch batch_;  ///< Keeps its buffers between batches.
   std::deque<QueuedBatch> queue_;

@@ -19,6 +19,11 @@ class UserTable {
   /// Throws `std::bad_optional_access` if `user` has no value.
   Value& get_value(UserId user) { return values_[indexes_.find_index(user).value()]; }
 
+  Value* find_value(UserId user) {
+    const auto index = indexes_.find_index(user);
+    return index ? &values_[*index] : nullptr;
+  }
+
   void prefetch_index(UserId user) const { indexes_.prefetch_index(user); }
 
   void prefetch_value(UserId user) const {

@@ -28,7 +28,7 @@ std::vector<std::string> list_replaced_replicas(const Network& network,
       const ControllerReplica& replica = network.get_controller(region.replicas[index]);
       const std::size_t slot = network.get_slot(region, index);
       const bool is_registry_member =
-          network.has_registry() && &region == &network.get_registry_layout() &&
+          &region == &network.get_registry_layout() &&
           (slot >= registry_members.size() || index >= registry_members[slot]);
       if (!replica.is_removed && index < answer.committed_members(slot) && !is_registry_member &&
           names.size() < max_removed_replica_count) {
@@ -48,7 +48,7 @@ std::optional<std::string> find_unfinished_move(const Network& network, const Re
         network.get_controller(latest[network.get_slot(region, index)]);
     if (!replica.is_removed && &successor != &replica &&
         successor.addition->first_epoch <= get_epoch(now)) {
-      const bool is_mirrored = network.has_registry() && &region == &network.get_registry_layout();
+      const bool is_mirrored = &region == &network.get_registry_layout();
       return fmt::format(
           "controller:{} has not replaced controller:{} yet{}", successor.name, replica.name,
           is_mirrored ? fmt::format(", or registry:{} is still a member", index) : "");

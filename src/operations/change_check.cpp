@@ -12,8 +12,6 @@
 namespace skylease::operations {
 namespace {
 
-using controller::LedgerEntry;
-
 /// Outlasts an election, and leaves most of the lead of an explicit `--epoch`.
 constexpr Duration leader_timeout = 3s;
 constexpr Duration retry_interval = 100ms;

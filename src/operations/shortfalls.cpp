@@ -27,18 +27,11 @@ std::string render_shortfall(const nlohmann::ordered_json& shortfall, std::strin
 }
 
 nlohmann::ordered_json summarize_shortfalls(const ClusterState& cluster) {
-  std::vector<Shortfall> shortfalls;
-  bool are_all_known = true;
-  for (const auto& [region, group] : group_by_region(cluster.nodes)) {
-    if (!group.replicas.front().is_region_active) continue;
-    const NodeState* const leader = group.find_leader();
-    are_all_known &= leader && leader->has_flag("shortfalls_known");
-    if (leader) std::ranges::copy(leader->shortfalls, std::back_inserter(shortfalls));
-  }
-  if (shortfalls.empty() && !are_all_known) return nullptr;
-  std::ranges::stable_sort(shortfalls, {}, &Shortfall::epoch);
+  const Group registry{filter_nodes(cluster.nodes, Role::registry)};
+  const NodeState* const leader = registry.find_leader();
+  if (!leader || !leader->has_flag("shortfalls_known")) return nullptr;
   nlohmann::ordered_json result = nlohmann::ordered_json::array();
-  for (const Shortfall& shortfall : shortfalls)
+  for (const Shortfall& shortfall : leader->shortfalls)
     result.push_back(describe_shortfall(shortfall, UtcTime(Duration(cluster.start_us))));
   return result;
 }

@@ -1,1 +1,2 @@
-skylease_add_library(registry skylease_customer skylease_membership skylease_raft skylease_rpc)
+skylease_add_library(registry
+  skylease_customer skylease_forecast skylease_membership skylease_raft skylease_rpc)

@@ -94,6 +94,8 @@ Outcome CustomerTable::apply_operation(const wire::RegistryOperation& operation,
     case wire::RegistryOperation::kDeclareNewCluster:
       is_new_cluster_ = true;
       break;
+    case wire::RegistryOperation::kCharges:
+      break;
     case wire::RegistryOperation::BODY_NOT_SET:
       throw std::runtime_error("the registry's log has an operation of a later program version");
   }

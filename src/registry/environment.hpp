@@ -2,6 +2,7 @@
 #pragma once
 
 #include "raft/replica.hpp"
+#include "registry/charge_table.hpp"
 #include "registry/customer_table.hpp"
 #include "registry/unacknowledged_changes.hpp"
 #include "rpc/endpoint.hpp"
@@ -15,6 +16,9 @@ struct Environment {
   rpc::Endpoint& endpoint;
   const CustomerTable& table;
   UnacknowledgedChanges& unacknowledged_changes;
+  const ChargeTable& charges;
+  Tunables tunables;
+  Time run_end;
 
   Time get_time() const { return context.get_time(); }
   std::optional<wire::Customer> find_row(UserId user) const {

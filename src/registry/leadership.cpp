@@ -10,7 +10,9 @@ constexpr Duration batch_interval = 2ms;
 }  // namespace
 
 Leadership::Leadership(const Environment& environment, bool is_first_start)
-    : environment_(environment) {
+    : environment_(environment),
+      holds_(environment, proposals_,
+             is_first_start && environment.table.get_cursor().term() == 0) {
   if (!is_first_start || environment.table.get_cursor().term() > 0) return;
   wire::RegistryOperation operation;
   operation.set_declare_new_cluster(true);
@@ -43,10 +45,12 @@ void Leadership::handle_timer() {
     importer_.handle_timer();
     auditor_.handle_timer();
     driver_.handle_timer();
+    holds_.handle_timer();
   }
   proposals_.flush_operations(feed_.get_visible_revision());
   next_timer_ = std::clamp(is_serving() ? driver_.get_next_timer() : infinite_time,
                            last_timer_ + batch_interval, last_timer_ + idle_tick_interval);
+  if (holds_.is_busy()) next_timer_ = last_timer_ + batch_interval;
 }
 
 }  // namespace skylease::registry

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "registry/hold_service.hpp"
 #include "registry/ledger_auditor.hpp"
 #include "registry/query_service.hpp"
 
@@ -22,6 +23,7 @@ class Leadership {
   void handle_timer();
   Time get_next_timer() const { return next_timer_; }
 
+  HoldService& get_holds() { return holds_; }
   const LedgerAuditor& get_auditor() const { return auditor_; }
   const Importer& get_importer() const { return importer_; }
 
@@ -35,6 +37,7 @@ class Leadership {
   QueryService queries_{environment_, proposals_, feed_};
   RequestDriver driver_{environment_, proposals_, feed_, regions_};
   LedgerAuditor auditor_{environment_, proposals_, regions_, driver_};
+  HoldService holds_;
   Time last_timer_ = environment_.get_time();
   Time next_timer_ = last_timer_;
 };

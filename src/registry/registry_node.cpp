@@ -26,7 +26,10 @@ RegistryNode::RegistryNode(const Network& network, NodeOptions options, NodeCont
                     static_cast<std::size_t>(options.tunables.snapshot_threshold_kib) << 10,
                 .is_group_unused = options.is_group_unused},
                std::exchange(options.disk, {}), *this, context.get_time()),
-      endpoint_(context, options.address, std::bind_front(&RegistryNode::handle_call, this)) {}
+      endpoint_(context, options.address, std::bind_front(&RegistryNode::handle_call, this)),
+      environment_{network_,  context_,         replica_,
+                   endpoint_, table_,           unacknowledged_changes_,
+                   charges_,  options.tunables, options.run_end} {}
 
 CustomerTable RegistryNode::make_table() {
   return {network_, std::bind_front(&RegistryNode::handle_row, this)};
@@ -45,6 +48,9 @@ void RegistryNode::handle_message(const Envelope& envelope, std::string_view pay
 void RegistryNode::handle_call(const rpc::Ticket& ticket, const std::string& request) {
   if (!leadership_ || !leadership_->is_serving()) return endpoint_.reject_call(ticket);
   if (request.empty()) return endpoint_.send_reply(ticket, {});
+  if (ticket.caller.role == Role::controller &&
+      leadership_->get_holds().handle_call(ticket, request))
+    return;
   wire::RegistryCall call;
   const bool is_parsed = call.ParseFromString(request);
   // This leader was deposed, and would take the host's newer rows for a discarded history.
@@ -127,7 +133,8 @@ void RegistryNode::send_to_member(std::size_t member_index, std::string_view pay
 
 void RegistryNode::apply_entry(std::string_view entry) {
   end_outdated_leadership();
-  table_.apply_entry(entry, [this](const wire::RegistryOperation& /*operation*/, Outcome outcome) {
+  table_.apply_entry(entry, [this](const wire::RegistryOperation& operation, Outcome outcome) {
+    if (operation.has_charges()) charges_.apply_changes(operation.charges());
     if (leadership_) leadership_->handle_outcome(outcome);
   });
 }
@@ -142,7 +149,10 @@ void RegistryNode::load_snapshot(std::string_view snapshot) {
   end_outdated_leadership();
   table_ = make_table();
   unacknowledged_changes_ = {};
-  if (!snapshot.empty()) table_.load_snapshot(snapshot);
+  charges_ = {};
+  if (snapshot.empty()) return;
+  const wire::RegistrySnapshot tables = table_.load_snapshot(snapshot);
+  for (const wire::ChargeChanges& changes : tables.charges()) charges_.apply_changes(changes);
   for (const std::uint32_t first_user : std::views::keys(table_.get_ranges())) {
     unacknowledged_changes_.add_changes(network_.get_terminal_host(to_id<UserId>(first_user)), 1,
                                         table_.get_cursor().revision(), context_.get_time());
@@ -184,6 +194,8 @@ Metrics RegistryNode::get_metrics() const {
       {"duplicate_names", table_.get_rows().get_duplicate_names().size()},
       {"importing_hosts", leadership_ ? leadership_->get_importer().count_unfinished_imports() : 0},
       {"users_without_row", leadership_ ? leadership_->get_auditor().count_users_without_row() : 0},
+      {"charged_minimum_bps", leadership_ ? leadership_->get_holds().get_charged_rate_bps() : 0},
+      {"unread_ledgers", leadership_ ? leadership_->get_holds().get_unread_ledger_count() : 0},
       {"malformed_messages_total", malformed_message_count_}};
 }
 

@@ -23,6 +23,11 @@ class RegistryNode final : public Node, private raft::Host {
 
   /// Returns the entries that this replica has applied.
   const CustomerTable& get_table() const { return table_; }
+  const ChargeTable& get_charges() const { return charges_; }
+  /// Returns where minimums will not fit, in order of time, if this node leads and has forecast it.
+  std::optional<std::vector<Shortfall>> list_shortfalls() const {
+    return leadership_ ? leadership_->get_holds().get_shortfalls() : std::nullopt;
+  }
   wire::LayoutAnswer answer_layout_query(const wire::LayoutQuery& query);
   // See `raft::Replica` for these.
   std::string describe_status() const;
@@ -33,8 +38,12 @@ class RegistryNode final : public Node, private raft::Host {
   void send_to_member(std::size_t member_index, std::string_view payload) override;
   void submit_write(DiskWrite write) override { context_.submit_write(std::move(write)); }
   void apply_entry(std::string_view entry) override;
-  bool prepare_snapshot() override { return table_.continue_snapshot(); }
-  std::string save_snapshot() override { return table_.finish_snapshot(); }
+  bool prepare_snapshot() override {
+    return charges_.continue_snapshot() && table_.continue_snapshot();
+  }
+  std::string save_snapshot() override {
+    return table_.finish_snapshot() + charges_.finish_snapshot();
+  }
   void load_snapshot(std::string_view snapshot) override;
 
   CustomerTable make_table();
@@ -51,12 +60,12 @@ class RegistryNode final : public Node, private raft::Host {
   bool is_draining_ = false;
   UnacknowledgedChanges unacknowledged_changes_;
   CustomerTable table_ = make_table();
+  ChargeTable charges_;
   raft::Replica replica_;
   MemberReplacer replacer_{network_, RegionId{}, address_, replica_};
   Time next_maintenance_time_ = context_.get_time();
   rpc::Endpoint endpoint_;
-  Environment environment_{network_,  context_, replica_,
-                           endpoint_, table_,   unacknowledged_changes_};
+  Environment environment_;
   std::unique_ptr<Leadership> leadership_;
   std::uint64_t malformed_message_count_ = 0;
 };

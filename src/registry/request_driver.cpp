@@ -72,9 +72,10 @@ void RequestDriver::schedule_task(UserId user, Task& task, Time time) {
 void RequestDriver::handle_row(const Customer& row) {
   const auto user = to_id<UserId>(row.user());
   const auto found = tasks_.find(user);
-  const bool is_verifying = row.phase() == Customer::ADMITTED && found != tasks_.end() &&
-                            found->second.generation == row.generation() &&
-                            found->second.state != Task::State::committing;
+  const bool is_verifying =
+      row.phase() == Customer::ADMITTED && found != tasks_.end() &&
+      found->second.generation == row.generation() &&
+      (found->second.state != Task::State::committing || found->second.is_redirected);
   if (customer::awaits_decision(row) || row.phase() == Customer::REFUSED || is_verifying) {
     Task& task = start_task(row);
     // The retry delay counts from the refusal.
@@ -254,6 +255,12 @@ void RequestDriver::handle_answer(RegionId region, const wire::UserDecision& ans
     const std::optional<ConflictingEntry> conflict = found->second.conflict;
     tasks_.erase(found);
     return handle_confirmation(row, conflict);
+  }
+  // A region decides no number that it has redirected, and the user can return there. The first
+  // redirect of an admitted user only follows its transfer.
+  if (customer::get_kind(decision) == AnswerKind::redirected &&
+      (!customer::is_admitted(row) || std::exchange(found->second.is_redirected, true))) {
+    return restate_request(row, 0, to_id<RegionId>(decision.destination_region()));
   }
   commit_decision(row, decision);
 }

@@ -51,6 +51,7 @@ class RequestDriver {
     Time start_time{};
     Time due_time{};
     bool is_measurement_sent = false;
+    bool is_redirected = false;
     /// An earlier leader can have sent it, and its terminal can have the answer already.
     bool is_inherited = false;
     std::optional<Measurement> measurement;

@@ -166,9 +166,15 @@ void AdmissionClient::finish_release(Terminal& terminal) {
 }
 
 void AdmissionClient::follow_redirect(Terminal& terminal, RegionId region) {
-  terminal.admission.region = region;
+  AdmissionState& admission = terminal.admission;
+  admission.region = region;
   changes_.mark_changed(terminal.user);
-  if (terminal.admission.awaits_answer) terminal.admission.next_transmission = clock_.get_time();
+  // A region decides no number that it has redirected, and the terminal can return there.
+  if (!admission.is_managed && (admission.awaits_answer || admission.phase == Phase::requesting)) {
+    ++admission.sequence;
+    admission.committed_mask <<= 1;
+  }
+  if (admission.awaits_answer) admission.next_transmission = clock_.get_time();
   terminal.mark_changed(Priority::urgent);
 }
 

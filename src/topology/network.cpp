@@ -47,7 +47,7 @@ std::uint32_t Network::get_node_count(Role role) const {
     case Role::terminal_host:
       return get_terminal_host_count();
     case Role::registry:
-      return has_registry() ? get_registry_layout().replicas.size() : 0;
+      return get_registry_layout().replicas.size();
     case Role::api_agent:
       return api_agent_count;
   }

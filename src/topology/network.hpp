@@ -140,6 +140,8 @@ struct Region {
   std::optional<RegionId> parent;  ///< The region that has its tiles before `first_epoch`.
   Epoch first_epoch = 0;
 
+  /// False before the split that creates the region.
+  bool can_have_users(Epoch epoch) const { return !parent || first_epoch <= epoch; }
   bool operator==(const Region&) const = default;
 };
 
@@ -250,7 +252,6 @@ struct Network {
     return controllers[to_index(id)];
   }
   const Region& get_region(RegionId id) const { return regions[to_index(id)]; }
-  bool has_registry() const { return api_agent_count > 0; }
   /// Each member of the registry has the slot, site and machine of the same member of this region.
   const Region& get_registry_layout() const { return regions.front(); }
   /// Returns the controller that `node` is or, for a registry replica, mirrors.

@@ -27,6 +27,19 @@ TEST_F(DecisionTest, WorkingQuorumOwesACommittedAnswerAfterTimeouts) {
   EXPECT_EQ(count_violations(), Counts{});
 }
 
+TEST_F(DecisionTest, OnlyANewOrHigherMinimumAlsoNeedsTheQuorumOfTheRegistry) {
+  for (Time time = 1s; time < 24s; time += 2s) {
+    add_event(0, time, request, 1, 1000);
+    add_timeout(time + 1s);
+  }
+  add_fault("kill", Role::registry, 0, 10s);
+  EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
+  add_fault("kill", Role::registry, 1, 10s);
+  EXPECT_EQ(count_violations(), Counts{});
+  for (AdmissionRecord& row : admissions) row.min_rate_bps = 0;
+  EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
+}
+
 TEST_F(DecisionTest, RefusalOfAnEarlierRequestLeavesALaterOneUndecided) {
   add_event(0, 28s, request, 2, 0);
   add_event(0, 28'100ms, request, 3, 0);

@@ -51,17 +51,27 @@ TEST(LedgerTest, ReadsABatchOfFormatVersion2) {
             RowCodec<LedgerEntry>::encode_row(expected));
 }
 
-TEST(LedgerTest, StoresTheServiceClassAndARefusedChangeInFormatVersion3) {
+TEST(LedgerTest, IgnoresTheUnusedTileOfFormatVersion3) {
+  const std::vector<LedgerEntry> entries = decode_ledger_batch(boost::algorithm::unhex(
+      std::string("08031222c0c40700ebd10300f48d50b8d668060601000000070080d00f000e050301094d0500")));
+  LedgerEntry expected = decode_ledger_batch(get_version_1_batch()).at(0);
+  expected.set_admission_epoch(77);
+  EXPECT_EQ(entries, std::vector{expected});
+}
+
+TEST(LedgerTest, StoresTheServiceClassAndARefusedChangeInFormatVersion4) {
   LedgerEntry entry{.user = UserId{1},
                     .sequence = 1,
                     .terms = {.priority = 2, .weight = 9, .max_rate_bps = 5000},
-                    .change_refusal = AdmissionReason::no_capacity};
+                    .change_refusal = AdmissionReason::no_capacity,
+                    .redirected_sequence = 1'000'000};
   entry.set_admission_epoch(77);
   const std::string batch = encode_ledger_batches({&entry, 1}).at(0);
-  EXPECT_TRUE(batch.starts_with("\x08\x03"));
+  EXPECT_TRUE(batch.starts_with("\x08\x04"));
   EXPECT_EQ(decode_ledger_batch(batch).at(0).terms, entry.terms);
   EXPECT_EQ(decode_ledger_batch(batch).at(0).change_refusal, entry.change_refusal);
   EXPECT_EQ(decode_ledger_batch(batch).at(0).admission_epoch, 77);
+  EXPECT_EQ(decode_ledger_batch(batch).at(0).redirected_sequence, entry.redirected_sequence);
 }
 
 TEST(LedgerTest, RejectsAnUnknownVersionAndATruncatedBatch) {

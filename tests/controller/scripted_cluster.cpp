@@ -68,7 +68,7 @@ void ScriptedHost::handle_timer() {
 ScriptedClusterTest::ScriptedClusterTest()
     : network(make_network(users_per_host)),
       cluster({network, std::bind_front(&ScriptedClusterTest::start_node, this)}, -2s, 1) {
-  for (const Role role : {Role::controller, Role::gateway}) {
+  for (const Role role : {Role::controller, Role::gateway, Role::registry}) {
     for (NodeAddress node{role}; node.index < network.get_node_count(role); ++node.index) {
       cluster.add_process(node, {});
     }

@@ -34,13 +34,27 @@ class UserLocationTest : public ScriptedClusterTest {
 TEST_F(UserLocationTest, OwnerOfTheTileDecidesTheRequestOfAUserThatReturnsAfterARelease) {
   report_move(other_report, home_region);
   ASSERT_EQ(request_answer(make_release(0, 2), other_region).kind, AnswerKind::released);
-  const AdmissionRequest request = make_request(0, 3, 256'000);
-  ASSERT_EQ(request_answer(request).kind, AnswerKind::redirected);
-  const Answer answer = request_answer(request, other_region);
+  const auto make_numbered_request = [&](std::uint32_t sequence) {
+    return make_request(0, sequence, 256'000);
+  };
+  ASSERT_EQ(request_answer(make_numbered_request(3)).kind, AnswerKind::redirected);
+  const Answer answer = request_answer(make_numbered_request(4), other_region);
   ASSERT_EQ(answer.kind, AnswerKind::redirected);
   EXPECT_EQ(answer.region, home_region);
-  EXPECT_EQ(request_answer(request).kind, AnswerKind::admitted);
-  EXPECT_EQ(request_answer(request, other_region).kind, AnswerKind::redirected);
+  EXPECT_EQ(request_answer(make_numbered_request(5)).kind, AnswerKind::admitted);
+  EXPECT_EQ(request_answer(make_numbered_request(5), other_region).kind, AnswerKind::redirected);
+}
+
+TEST_F(UserLocationTest, LateCopyOfARedirectedRequestIsNotAdmittedAfterTheRelease) {
+  report_move(other_report, home_region);
+  ASSERT_EQ(request_answer(make_release(0, 2), other_region).kind, AnswerKind::released);
+  const AdmissionRequest late_request = make_request(0, 3, 256'000);
+  ASSERT_EQ(request_answer(late_request).kind, AnswerKind::redirected);
+  // The notice of this redirect makes that of the home region obsolete.
+  ASSERT_EQ(request_answer(make_request(0, 4), other_region).kind, AnswerKind::redirected);
+  EXPECT_EQ(request_answer(late_request).kind, AnswerKind::redirected);
+  EXPECT_FALSE(get_entry(home_region).is_served());
+  EXPECT_EQ(request_answer(make_release(0, 5)).kind, AnswerKind::released);
 }
 
 TEST_F(UserLocationTest, IncreaseInAForeignTileIsTransferredWithTheCommittedTerms) {

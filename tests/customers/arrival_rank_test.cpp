@@ -42,7 +42,7 @@ struct RankCluster : MinimumCluster {
     const auto& host = dynamic_cast<const TerminalHost&>(get_node(customer_host));
     std::vector<Epoch> epochs;
     for (const std::uint32_t user : users) {
-      const controller::LedgerEntry* entry = find_entry(region, user);
+      const LedgerEntry* entry = find_entry(region, user);
       epochs.push_back(entry && entry->is_served() ? host.get_rank_epoch(UserId{user}) : -1);
     }
     return epochs;

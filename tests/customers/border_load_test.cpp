@@ -1,4 +1,4 @@
-// A new leader decides requests with its neighbours' loads and its users' current positions.
+// The capacity at a border is sold once, whichever leaders fail or are cut off.
 #include "customers/minimum_cluster.hpp"
 #include "deployment/node_set.hpp"
 #include "forecast/capacity_forecast.hpp"
@@ -59,7 +59,7 @@ class BorderLoadTest : public testing::Test, protected MinimumCluster {
 
   /// Returns how many minimums one forecast admits: first the admitted ones, then the refused ones.
   int compute_shared_capacity() const {
-    CapacityForecast forecast(deployment.network, {}, get_region(western_border));
+    CapacityForecast forecast(deployment.network, {}, ForecastHorizon{});
     int capacity = 0;
     for (const bool is_served : {true, false}) {
       for (const NodeAddress replica : {western_replicas.front(), eastern_replicas.front()}) {
@@ -87,10 +87,9 @@ int measure_headroom_beside_full_area() {
   return cluster.measure_headroom(western_border);
 }
 
-TEST_F(BorderLoadTest, RestartedRegionAsksForTheLoadsThatItMissed) {
+TEST_F(BorderLoadTest, RestartedRegionCountsTheAdmissionsThatItMissed) {
   kill_nodes(western_replicas);
   fill_area(eastern_border);
-  // The neighbour repeats its unchanged loads about 8 s after time 0, and again 10 s later.
   run_for(3s);
   restart_nodes(western_replicas);
   EXPECT_NEAR(measure_headroom(western_border), measure_headroom_beside_full_area(), 2);
@@ -118,7 +117,7 @@ TEST_F(BorderLoadTest, NewLeaderWaitsForTheMovesThatNoLeaderSaw) {
   EXPECT_LE(count_admitted(newcomers), MinimumCluster().measure_headroom(distant_area) - 69);
 }
 
-TEST_F(BorderLoadTest, NewLeaderPrefersCommittedLoadsToOlderPublishedOnes) {
+TEST_F(BorderLoadTest, NewLeaderThatIsCutFromItsNeighbourCountsItsLatestAdmissions) {
   request_minimums(eastern_border, 1);
   run_for(2s);
   const NodeAddress leader = find_leader(get_region(western_border));
@@ -146,47 +145,59 @@ TEST_F(BorderLoadTest, ConcurrentRequestsShareTheCapacityDespiteLossAndReorderin
   EXPECT_NEAR(admitted_count, compute_shared_capacity(), 2);
 }
 
-TEST_F(BorderLoadTest, LeaderlessLockHolderDelaysOnlyTheFirstRequest) {
+TEST_F(BorderLoadTest, LeaderlessNeighbourDelaysNoRequest) {
   admit_terminal(eastern_border);
   kill_nodes(eastern_replicas);
-  for (const Duration timeout : {2s, 1s}) {
-    const std::vector<std::uint32_t> users = request_minimums(western_border, 5);
-    run_for(timeout);
-    EXPECT_EQ(count_admitted(users), 5);
-  }
+  const std::vector<std::uint32_t> users = request_minimums(western_border, 5);
+  run_for(1s);
+  EXPECT_EQ(count_admitted(users), 5);
 }
 
-TEST(BorderLockTest, WaitForALockPostponesTheRepeatsOfARequest) {
-  // Only a generated user sends its requests by radio.
-  constexpr Time arrival = 8s;
-  Scenario scenario = make_minimum_deployment().scenario;
-  PopulationSpec& population = scenario.populations.front();
-  population.count = 19;
-  PopulationSpec late_user = population;
-  late_user.name = "late";
-  late_user.count = 1;
-  late_user.min_rate_share = 1;
-  late_user.arrival_s = {to_seconds(arrival), to_seconds(arrival)};
-  scenario.populations.insert(scenario.populations.begin(), late_user);
-  MinimumCluster cluster{Deployment(std::move(scenario))};
-  cluster.admit_terminal(eastern_border);
-  cluster.cluster.run_until(arrival - 100ms);
-  cluster.kill_nodes(cluster.list_replicas(cluster.get_region(eastern_border)));
-  cluster.cluster.run_until(arrival - 1ms);
-  const auto read_metric = [&](const char* name) {
-    const TerminalHostId host = cluster.deployment.network.get_terminal_host(UserId{0});
-    return cluster.get_node(to_address(host)).get_metrics().at(name);
-  };
-  const double initial_request_count = read_metric("requests_total");
-  const double initial_user_count = read_metric("admitted_users");
-  Duration wait{};
-  for (; read_metric("admitted_users") == initial_user_count && wait < 2s; wait += 10ms)
-    cluster.run_for(10ms);
-  ASSERT_GT(wait, 1s);
-  ASSERT_LT(wait, 2s);
-  const double request_count = read_metric("requests_total") - initial_request_count;
-  EXPECT_GT(request_count, 0);
-  EXPECT_LT(request_count, wait / request_repeat_interval);
+TEST_F(BorderLoadTest, NewRegistryLeaderKeepsTheChargesOfALeaderlessRegion) {
+  fill_area(eastern_border);
+  kill_nodes(eastern_replicas);
+  restart_nodes(list_nodes(Role::registry));
+  EXPECT_NEAR(measure_headroom(western_border), measure_headroom_beside_full_area(), 2);
+}
+
+TEST_F(BorderLoadTest, RestoredRegistryAdmitsNothingBesideAnUnreadLedger) {
+  const auto backup = back_up_nodes(list_nodes(Role::registry));
+  fill_area(eastern_border);
+  kill_nodes(eastern_replicas);
+  restore_nodes(backup);
+  for (const NodeAddress member : list_nodes(Role::registry)) {
+    cluster.call_node(member, [&] {
+      dynamic_cast<registry::RegistryNode&>(get_node(member))
+          .raise_term(cluster.get_time().count());
+    });
+  }
+  const std::vector<std::uint32_t> users = request_minimums(western_border, 120);
+  const std::vector<std::uint32_t> distant_users = request_minimums({0, -30}, 5);
+  ASSERT_EQ(get_region({0, -30}), get_region(western_border));
+  run_for(5s);
+  EXPECT_EQ(count_admitted(users), 0);
+  EXPECT_EQ(count_admitted(distant_users), 5);
+  restart_nodes(eastern_replicas);
+  run_for(5s);
+  EXPECT_NEAR(count_admitted(users), measure_headroom_beside_full_area(), 2);
+}
+
+TEST_F(BorderLoadTest, BorderIsSoldOnceWhicheverLeaderFailsDuringTheRequests) {
+  const std::vector<NodeAddress> registry = list_nodes(Role::registry);
+  cut_from_eastern_replicas(western_replicas);
+  std::vector<std::uint32_t> users;
+  int round = 0;
+  for (const auto& group : {registry, western_replicas, eastern_replicas, registry,
+                            eastern_replicas, western_replicas}) {
+    std::ranges::copy(request_on_both_sides(20), std::back_inserter(users));
+    run_for(++round * 40ms);
+    restart_nodes({std::ranges::max(group, {}, [&](NodeAddress replica) {
+      return get_node(replica).get_metrics().at("leader");
+    })});
+    cut_from_eastern_replicas(western_replicas);
+    run_for(3s);
+  }
+  EXPECT_NEAR(count_admitted(users), compute_shared_capacity(), 2);
 }
 
 TEST_F(BorderLoadTest, LeadersThatAreCutOffShareTheCapacity) {
@@ -222,17 +233,17 @@ TEST_F(BorderLoadTest, LeadersWithoutACommonAccessNodeAdmitNoMoreThanFits) {
   run_for(3s);
   const std::vector<std::uint32_t> users = request_on_both_sides(100);
   run_for(5s);
+  EXPECT_LE(count_admitted(users), compute_shared_capacity() + 2);
   const auto is_postponed = [&](std::uint32_t user) {
     return get_terminal(user).reason() == to_index(AdmissionReason::commit_timeout);
   };
-  EXPECT_GT(std::ranges::count_if(users, is_postponed), 0);
   set_conditions(list_nodes(Role::controller), {});
   run_for(5s);
   EXPECT_EQ(std::ranges::count_if(users, is_postponed), 0);
   EXPECT_NEAR(count_admitted(users), compute_shared_capacity(), 2);
 }
 
-TEST_F(BorderLoadTest, ExclusionResumesAfterACut) {
+TEST_F(BorderLoadTest, RegionsShareTheCapacityAfterACut) {
   cut_from_eastern_replicas(western_replicas);
   ASSERT_EQ(admit_on_both_sides(1, 3s), 2);
   set_conditions(western_replicas, {});
@@ -277,8 +288,8 @@ TEST(BorderLoad, LeaderCrashAtTheEndOfASplitRemovesNoCapacity) {
   ASSERT_EQ(cluster.get_region(area), child);
   const std::vector<std::uint32_t> users = cluster.request_minimums(area, 70);
   const auto is_transferred = [&](std::uint32_t user) {
-    const controller::LedgerEntry* entry = cluster.find_entry(parent, user);
-    return entry && entry->state == controller::LedgerState::transferred;
+    const LedgerEntry* entry = cluster.find_entry(parent, user);
+    return entry && entry->state == LedgerState::transferred;
   };
   while (!std::ranges::all_of(users, is_transferred)) {
     ASSERT_LT(cluster.cluster.get_time(), 30s);

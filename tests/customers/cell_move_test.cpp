@@ -49,7 +49,7 @@ TEST_F(CellMoveTest, MovedCustomerCanRaiseItsMinimum) {
 TEST_F(CellMoveTest, ProtectionMarkAndLedgerFollowAMoveOf90Metres) {
   ASSERT_EQ(get_tile(to_position(overlap)), get_tile(to_position(edge)));
   const std::uint32_t user = admit_terminal(overlap);
-  const controller::LedgerEntry initial_entry = *find_entry(get_region(edge), user);
+  const LedgerEntry initial_entry = *find_entry(get_region(edge), user);
   ASSERT_EQ(get_reason(user), AdmissionReason::none);
   for (int round = 0; round < 2; ++round) {
     move_users({user}, edge);

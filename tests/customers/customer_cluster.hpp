@@ -205,7 +205,7 @@ run = { duration_s = 100 }
     return user;
   }
 
-  const controller::LedgerEntry* find_entry(RegionId region, std::uint32_t user) const {
+  const LedgerEntry* find_entry(RegionId region, std::uint32_t user) const {
     return get_replica_ledger(get_node(list_replicas(region).front())).find_entry(UserId{user});
   }
 

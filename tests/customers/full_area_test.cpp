@@ -200,7 +200,7 @@ class FullAreaTest : public testing::TestWithParam<int> {
     const LatLon position{snapshot.position().lat_deg(), snapshot.position().lon_deg()};
     ASSERT_EQ(rows[0].region, cluster.get_region(position));
     ASSERT_TRUE(rows[0].in_ledger && rows[0].in_planner && rows[0].in_forecast);
-    const controller::LedgerEntry& entry = *cluster.find_entry(rows[0].region, user);
+    const LedgerEntry& entry = *cluster.find_entry(rows[0].region, user);
     EXPECT_EQ(entry.tile, get_tile(to_position(position)));
     EXPECT_EQ(entry.terms.min_rate_bps, snapshot.terms().min_rate_bps());
   }

@@ -151,7 +151,7 @@ TEST_F(OlderDiskTest, ARedirectedRequestIsNoAdmission) {
     for (int step = 0; step < 500 && find_entry(get_region(destination), user) == nullptr; ++step)
       run_for(20ms);
     ASSERT_NE(find_entry(get_region(origin), user), nullptr);
-    ASSERT_EQ(find_entry(get_region(origin), user)->state, controller::LedgerState::transferred);
+    ASSERT_EQ(find_entry(get_region(origin), user)->state, LedgerState::transferred);
     restore_host(backup, 100ms);
     run_for(4s);
     EXPECT_EQ(get_terminal(user).state(), "refused");
@@ -204,13 +204,13 @@ TEST_F(OlderDiskTest, AnOutdatedPositionIsNotShownAndChangesNoLoadOrRank) {
   run_for(3s);
   const auto count_large_minimums = [&] {
     const auto& entries = get_replica_ledger(get_node(list_replicas(RegionId{1})[0])).get_entries();
-    return std::ranges::count_if(entries, [](const controller::LedgerEntry& each) {
+    return std::ranges::count_if(entries, [](const LedgerEntry& each) {
       return each.is_served() && each.terms.min_rate_bps >= 5'000'000;
     });
   };
   const auto initial_count = count_large_minimums();
   const std::uint32_t move_epoch = read_entry_epoch(user);
-  const controller::LedgerEntry entry = *find_entry(RegionId{1}, user);
+  const LedgerEntry entry = *find_entry(RegionId{1}, user);
   ASSERT_GT(get_node(customer_host).get_metrics().at("refused_users"), 0);
   ASSERT_EQ(entry.tile, get_tile(to_position(destination)));
   const auto check_entry = [&](Duration duration) {

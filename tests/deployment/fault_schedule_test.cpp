@@ -152,7 +152,7 @@ TEST_F(FaultScheduleTest, ConditionsCombineAndSurviveARestart) {
 
 TEST_F(FaultScheduleTest, CutZoneKeepsItsInternalPaths) {
   run_schedule(R"(faults = [{ at_s = 1, action = "cut", target = "zone:z1", direction = "in" }])");
-  ASSERT_EQ(controls.size(), 2);
+  ASSERT_EQ(controls.size(), 3);  // A controller, a gateway and a replica of the registry.
   const wire::CutCondition& cut = controls[0].set_conditions().cuts(0);
   EXPECT_TRUE(cut.inbound() && !cut.outbound());
   const FaultRecord& record = schedule->get_records().at(0);
@@ -189,14 +189,14 @@ TEST_F(FaultScheduleTest, RerequestReachesEveryHostOfThePopulation) {
 }
 
 TEST_F(FaultScheduleTest, HostSelectorsFollowThePlacement) {
-  EXPECT_THAT(
-      run_schedule(R"(
+  EXPECT_THAT(run_schedule(R"(
     hosts = [{ name = "a", address = "127.0.0.1", roles = ["controller"] },
              { name = "b", address = "127.0.0.1" },
              { name = "c", address = "127.0.0.1", roles = ["controller"] }]
     faults = [{ at_s = 1, action = "kill", target = "host_of:follower:town" },
               { at_s = 2, action = "kill", target = "host:c" }])"),
-      ElementsAre("1 kill controller:0.0", "1 kill controller:0.3", "2 kill controller:0.2"));
+              ElementsAre("1 kill controller:0.0", "1 kill controller:0.3", "1 kill registry:0",
+                          "1 kill registry:3", "2 kill controller:0.2", "2 kill registry:2"));
 }
 
 TEST_F(FaultScheduleTest, RelayEntryWithALiveSelectorIsSentToAllNodesAtItsStart) {

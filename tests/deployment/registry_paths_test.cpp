@@ -40,7 +40,7 @@ TEST_F(RegistryPathsTest, ReplicasMirrorRegionZeroAndAgentsHaveNoZone) {
   EXPECT_EQ(parse_network(serialize_network(network)), network);
 
   network.api_agent_count = 0;
-  EXPECT_EQ(list_all_nodes(network).back().role, Role::terminal_host);
+  EXPECT_EQ(network.get_node_count(Role::registry), controllers.size());
 }
 
 TEST_F(RegistryPathsTest, AgentHasTheDelaysOfItsSlot) {

@@ -18,7 +18,7 @@ from lasting_cluster import SUBNET
 from process_cluster import TIMEOUT_S, format_time, read_until, start_process
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2] / "src"
-ROLES = ("controller", "access-node", "gateway", "terminal-host")
+ROLES = ("controller", "access-node", "gateway", "terminal-host", "registry")
 HEADER = struct.Struct("<HHIIQq")
 NO_GATEWAY = 0xFFFF
 FIRST_PORT = 20_000

@@ -1,4 +1,4 @@
-"""Leaders on both sides of a border know each other's latest admissions before they decide."""
+"""Simultaneous requests on both sides of a border get the capacity of one region."""
 
 from border_bursts import count_admissions
 

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from peer import NO_GATEWAY, PreparedCluster, import_schema, stop_node
+from peer import NO_GATEWAY, PreparedCluster, get_node_key, import_schema, stop_node
 from process_cluster import TIMEOUT_S, wait_until
 from protocol_peers import (
     GATEWAY,
@@ -28,6 +28,7 @@ gateways = [{ lat_deg = 0, lon_deg = 0 }]
 populations = [{ count = 100, area = { lat_deg = 5, lon_deg = 12, radius_km = 1 } }]
 """
 CONTROLLERS = [f"controller-{index}" for index in range(3)]
+REGISTRY = [f"registry-{index}" for index in range(3)]
 OTHER_HOST_USER = 50
 MIN_RATE_BPS = 1_000_000
 ADMITTED, REFUSED = 0, 1
@@ -69,7 +70,8 @@ def leader(cluster, schema, nodes):
 @pytest.fixture
 def make_request(cluster, nodes):
     """Starts real controllers. Returns a function that builds the request row of a user."""
-    nodes.update((name, cluster.start_node(name, "--first-start")) for name in CONTROLLERS)
+    nodes.update((name, cluster.start_node(name, "--first-start"))
+                 for name in CONTROLLERS + REGISTRY)
     contents = (cluster.directory / "cluster/network.bin").read_bytes()
     network = import_schema("topology/network", cluster.directory).Network.FromString(contents)
     tile = network.subscribers.tile_deltas[0]
@@ -254,8 +256,8 @@ def test_host_cannot_claim_for_a_user_of_another_host(nodes, leader, host):
 def test_host_cannot_act_as_a_controller_or_an_access_node(schema, nodes, leader, host):
     fence = {"term": 99, "session": 1, "confirmed_incarnation": leader.incarnation}
     payload = schema.Message(fence=fence).SerializeToString()
-    # The key that the host shares with the satellite is its only one.
-    assert len(host.credential.peer_node_keys) == 1
+    # The host shares a key with no controller or gateway.
+    assert list(host.credential.peer_node_keys) == list(map(get_node_key, [SATELLITE, *REGISTRY]))
     assert (len(host.credential.token_key), len(leader.credential.token_key)) == (0, 16)
     for receiver, source, destination, gateway in (
         (SATELLITE, host.name, SATELLITE, NO_GATEWAY),

@@ -61,7 +61,7 @@ def test_every_fault_action_is_safe(program, run_skylease, tmp_path):
     plans = export_table(run_skylease, output, "plans")
     assert any(row["result"] == "stale_term" and float(row["time_ms"]) >= 6000 for row in plans)
     metrics = json.loads((output / "metrics.json").read_text())
-    roles = ("controllers", "access_nodes", "gateways", "terminal_hosts")
+    roles = ("controllers", "access_nodes", "gateways", "terminal_hosts", "registry")
     assert sum(metrics[role]["node_count"] for role in roles) == report["process_count"]
     for counter in ("forged", "malformed", "replayed", "rate_limited"):
         assert not any(metrics[role][f"transport_{counter}_total"] for role in roles)

@@ -82,8 +82,8 @@ def test_hosts_agree_on_selectors_and_rejoin(program, run_skylease, make_argumen
 
     directories = [tmp_path / name for name in HOST_NAMES]
     faults = [fault for directory in directories for fault in read_faults(directory)]
-    # The schedule kills a controller, its gateway and a satellite; host b lost two nodes.
-    assert sorted(fault["action"] for fault in faults) == 5 * ["kill"] + ["pause"]
+    # The schedule kills a satellite and the three nodes of one host; host b lost its three too.
+    assert sorted(fault["action"] for fault in faults) == 7 * ["kill"] + ["pause"]
     result = subprocess.run([program, "check", "--json", *directories], capture_output=True)
     report = json.loads(result.stdout)
     assert report["valid"] and report["admissions"]["admitted"] == 200

@@ -47,13 +47,15 @@ class FaultGenerator : ScenarioWriter {
   }
 
   std::string draw_replica_selector() {
+    if (random_.draw_bernoulli(0.2)) return fmt::format("registry:{}", draw_integer(0, 2));
     return draw_population_selector(draw_choice({"leader", "leader", "follower"}));
   }
 
   std::string draw_group_selector() {
     const int last_digit = draw_integer(0, 9);
     const std::string planes = fmt::format("satellite:main.*{}.*", last_digit);
-    return draw_choice<std::string>({planes, planes, "satellite:*", "controller:*", "gateway:*"});
+    return draw_choice<std::string>(
+        {planes, planes, "satellite:*", "controller:*", "gateway:*", "registry:*"});
   }
 
   std::string draw_selector() {

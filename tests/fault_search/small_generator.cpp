@@ -200,7 +200,10 @@ class SmallGenerator : ScenarioWriter {
 
   /// Selects at most one replica of each group.
   std::string draw_replica_selector() {
-    const std::string_view kind = draw_choice({"leader", "leader", "follower", "controller"});
+    const std::string_view kind =
+        draw_choice({"leader", "leader", "follower", "controller", "registry"});
+    if (kind == "registry")
+      return fmt::format("registry:{}", random_.draw_index(get_replica_count()));
     return kind == "controller"
                ? fmt::format("controller:*.{}", random_.draw_index(get_replica_count()))
                : fmt::format("{}:p{}", kind, random_.draw_index(population_count_));
@@ -229,7 +232,7 @@ class SmallGenerator : ScenarioWriter {
     if (choice < 0.92) {
       return fmt::format("zone:z{}", random_.draw_index(zone_count_));
     }
-    return draw_choice({"controller:*", "controller:0.*", "gateway:*"});
+    return draw_choice({"controller:*", "controller:0.*", "gateway:*", "registry:*"});
   }
 
   void add_fault() {

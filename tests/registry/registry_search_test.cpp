@@ -6,6 +6,7 @@
 #include "controller/ledger.hpp"
 #include "customer/transitions.hpp"
 #include "registry/api_workload.hpp"
+#include "registry/charge_audit.hpp"
 #include "registry/registry_node.hpp"
 
 namespace skylease {
@@ -44,6 +45,8 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
         inject_fault();
         fault_time = cluster->get_time() + draw_duration(min_gap_s, max_gap_s);
       }
+      if (!has_rollback && uncharged_minimum.empty())
+        uncharged_minimum = find_uncharged_minimum(*cluster);
       workload->start_random_call();
       workload->send_calls();
       cluster->run_until(cluster->get_time() + draw_duration(0.002, 0.05));
@@ -51,6 +54,9 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
     finish_calls(SearchCluster::fault_end + healing_duration);
     workload->read_all_terminals();
     finish_calls(cluster->get_time() + 2s);
+    // A vehicle can be changing its tile, and a refused request is repeated.
+    for (int count = 0; count < 40 && !find_charge_difference(*cluster).empty(); ++count)
+      finish_calls(cluster->get_time() + 50ms);
   }
 
   void finish_calls(Time end) {
@@ -174,9 +180,8 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
   }
 
   /// Returns the entries that serve each user. Expects that each leader plans and charges those.
-  std::multimap<UserId, controller::LedgerEntry> list_served_entries(
-      const customer::CustomerRows& rows) const {
-    std::multimap<UserId, controller::LedgerEntry> entries;
+  std::multimap<UserId, LedgerEntry> list_served_entries(const customer::CustomerRows& rows) const {
+    std::multimap<UserId, LedgerEntry> entries;
     for (std::size_t index = 0; index < get_network().regions.size(); ++index) {
       const Node& leader =
           *cluster->find_node(cluster->find_leader(to_id<RegionId>(index)).value());
@@ -195,7 +200,7 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
   }
 
   void check_customer(const wire::Customer& row,
-                      const std::multimap<UserId, controller::LedgerEntry>& entries) const {
+                      const std::multimap<UserId, LedgerEntry>& entries) const {
     SCOPED_TRACE(testing::Message()
                  << "user " << row.user() << " in phase " << row.phase() << " of generation "
                  << row.generation() << ", region " << row.region() << ", at "
@@ -244,6 +249,8 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
   void check_final_state(bool allows_users_without_row = false) const {
     ASSERT_THAT(cluster->list_node_failures(), IsEmpty());
     check_identifiers();
+    EXPECT_EQ(uncharged_minimum, "");
+    EXPECT_EQ(find_charge_difference(*cluster), "");
     // Nothing releases a generated user again that a restored ledger has regained.
     if (!has_rollback) check_generated_users();
     const registry::CustomerTable& table = get_table(cluster->find_leader(std::nullopt).value());
@@ -265,6 +272,7 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
   Random random{static_cast<std::uint64_t>(GetParam())};
   std::optional<SearchCluster> cluster;
   std::optional<ApiWorkload> workload;
+  std::string uncharged_minimum;  ///< The first that was seen.
   bool has_backup = false;
   bool has_rollback = false;
 };

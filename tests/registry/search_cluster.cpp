@@ -44,10 +44,11 @@ shells = [{ satellites = 48, planes = 1, phasing = 0, inclination_deg = 1 }]
 populations = [
   { count = 40, min_rate_share = 0.3, min_rate_kbps = 64, arrival_s = [0, 20], area = { lat_deg = 0, lon_deg = 10, radius_km = 700 } },
   { count = 20, min_rate_share = 0.3, min_rate_kbps = 64, arrival_s = [0, 15], departure_s = [5, 25], area = { lat_deg = 0, lon_deg = 10, radius_km = 700 } },
+  { count = 24, kind = "train", speed_kmh = 1000, min_rate_share = 1, min_rate_kbps = 64, arrival_s = [0, 5], area = { lat_deg = 0, lon_deg = 10, radius_km = 40 } },
   { name = "pool", external = true, count = 6, area = { lat_deg = 0, lon_deg = 10, radius_km = 900 } },
 ]
 run = { duration_s = 60 }
-scheduler = { region_user_count = 24, snapshot_threshold_kib = 4 }
+scheduler = { region_user_count = 33, snapshot_threshold_kib = 4 }
 )");
   scenario.run.seed = random.draw_bits() >> 2;
   set_customer_host_count(scenario, 2);

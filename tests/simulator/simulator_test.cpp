@@ -32,7 +32,7 @@ std::vector<std::string> record_history(std::uint64_t seed, int thread_count) {
   const RunHistory history =
       simulate_deployment(Deployment(scenario), {.thread_count = thread_count}).history;
   EXPECT_THAT(history.summary.invalid_reasons, testing::IsEmpty());
-  EXPECT_EQ(history.summary.faults.size(), 11);
+  EXPECT_EQ(history.summary.faults.size(), 12);
   std::vector<std::string> contents(history.files.size());
   std::ranges::transform(history.files, contents.begin(), &RecordFile::contents);
   return contents;

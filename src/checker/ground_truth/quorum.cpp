@@ -31,22 +31,25 @@ struct Replica {
 };
 
 std::vector<Replica> make_replicas(const Network& network, const RunSummary& summary,
-                                   const Connectivity& connectivity, const Region& region) {
+                                   const Connectivity& connectivity, const Region& region,
+                                   Role role) {
   std::vector<Replica> replicas;
   for (const ControllerId id : region.replicas) {
     Replica& replica = replicas.emplace_back();
-    replica.address = to_address(id);
+    replica.address = get_member_address(role, region, replicas.size() - 1);
     replica.slot = network.get_slot(region, replicas.size() - 1);
     if (replica.slot != replicas.size() - 1) {
       replica.membership = Membership::learner;
       replica.move_time = get_epoch_start(network.get_controller(id).addition->first_epoch);
     }
-    replica.gateway_times = connectivity.get_gateway_reach_times(replica.address);
-    for (const ControllerId peer : region.replicas) {
-      replica.peer_times.push_back(
-          connectivity.get_connected_times(replica.address, to_address(peer)) -
-          connectivity.get_disk_failure_times(replica.address) -
-          connectivity.get_disk_failure_times(to_address(peer)));
+    replica.gateway_times = role == Role::registry
+                                ? connectivity.get_running_times(replica.address)
+                                : connectivity.get_gateway_reach_times(replica.address);
+    for (std::size_t rank = 0; rank < region.replicas.size(); ++rank) {
+      const NodeAddress peer = get_member_address(role, region, rank);
+      replica.peer_times.push_back(connectivity.get_connected_times(replica.address, peer) -
+                                   connectivity.get_disk_failure_times(replica.address) -
+                                   connectivity.get_disk_failure_times(peer));
     }
     for (const TimeSpan dead : connectivity.get_fault_times(replica.address, "kill")) {
       replica.restarts.insert(dead.end);
@@ -139,7 +142,7 @@ bool has_several_failures(const Network& network, const Connectivity& connectivi
   std::vector<ZoneId> zones;
   for (const Replica& replica : replicas) {
     if (replica.is_counted() && (!replica.votes || has_failed(replica.address))) {
-      zones.push_back(network.controllers[replica.address.index].zone);
+      zones.push_back(network.get_controller(*network.find_placement(replica.address)).zone);
     }
   }
   for (std::uint32_t index = 0; index < network.gateways.size(); ++index) {
@@ -169,7 +172,7 @@ std::set<Time> find_term_starts(const RunHistory& history, RegionId region) {
 
 QuorumHistory replay_quorum(const Network& network, const RunSummary& summary,
                             const Connectivity& connectivity, const Region& region,
-                            const std::set<Time>& term_starts) {
+                            const std::set<Time>& term_starts, Role role) {
   std::set<Time> event_times = {summary.end};
   for (const Time time : term_starts) event_times.insert({time, time + replica_catch_up_time});
   for (const FaultRecord& fault : summary.faults) {
@@ -178,7 +181,7 @@ QuorumHistory replay_quorum(const Network& network, const RunSummary& summary,
     }
   }
   for (const VotingRecord& record : summary.voting_replicas) event_times.insert(record.time);
-  std::vector<Replica> replicas = make_replicas(network, summary, connectivity, region);
+  std::vector<Replica> replicas = make_replicas(network, summary, connectivity, region, role);
   for (const Replica& replica : replicas) {
     if (replica.membership != Membership::learner) continue;
     for (const Time time : {replica.move_time, replica.move_time + replica_catch_up_time})
@@ -199,6 +202,19 @@ QuorumHistory replay_quorum(const Network& network, const RunSummary& summary,
     time = next_time;
   }
   return quorum;
+}
+
+TimeSet find_no_registry_times(const Connectivity& connectivity, const Region& region,
+                               const QuorumHistory& quorum, const QuorumHistory& registry_quorum) {
+  TimeSet times = registry_quorum.excused_times;
+  for (std::size_t rank = 0; rank < quorum.eligible_times.size(); ++rank) {
+    for (std::uint32_t index = 0; index < registry_quorum.eligible_times.size(); ++index) {
+      times |= (quorum.eligible_times[rank] & registry_quorum.eligible_times[index]) -
+               connectivity.get_connected_times(to_address(region.replicas[rank]),
+                                                {Role::registry, index});
+    }
+  }
+  return times;
 }
 
 TimeSet find_slow_quorum_times(const Network& network, const RunHistory& history,

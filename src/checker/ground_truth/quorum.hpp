@@ -26,10 +26,15 @@ std::set<Time> find_term_starts(const RunHistory& history, RegionId region);
 /// A region has a quorum while a replica reaches a gateway and either a majority of voting replicas
 /// or all replicas, unless a majority has lost its logs since the last of `term_starts`. No time is
 /// excused in which the failures are those of one node or, in a network with three or more zones,
-/// of one zone.
+/// of one zone. With `Role::registry` it is the registry's quorum, which needs no gateway.
 QuorumHistory replay_quorum(const Network& network, const RunSummary& summary,
                             const Connectivity& connectivity, const Region& region,
-                            const std::set<Time>& term_starts);
+                            const std::set<Time>& term_starts, Role role = Role::controller);
+
+/// Returns when `region` can decide no new or higher minimum, because several failures leave the
+/// registry without a quorum, or a cut separates two replicas that can lead the two groups.
+TimeSet find_no_registry_times(const Connectivity& connectivity, const Region& region,
+                               const QuorumHistory& quorum, const QuorumHistory& registry_quorum);
 
 /// Returns when `region` has a quorum, but `access_node` has no path to any replica that has one.
 TimeSet find_isolated_times(const Connectivity& connectivity, const Region& region,

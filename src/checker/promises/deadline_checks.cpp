@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "checker/ground_truth/tile_owners.hpp"
 #include "history/enum_names.hpp"
 
 namespace skylease::checker {
@@ -56,12 +57,22 @@ void check_answers(const UserTimeline& user, ViolationLog& log) {
   }
 }
 
+/// Returns when the user's request needs the registry, and its region cannot use that.
+TimeSet find_registry_waits(const UserTimeline& user) {
+  TimeSet times;
+  for (const TileSpan& span : user.channel.get_path().tile_spans) {
+    for (const auto& [region, epochs] : list_tile_owners(user.context, span.tile, span.epochs))
+      times |= user.context.no_registry_times[to_index(region)] & to_times(epochs);
+  }
+  return times & user.admission.increase_times;
+}
+
 /// A `commit_timeout` decides nothing, so a working quorum still owes a committed answer.
 void check_decisions(const UserTimeline& user, ViolationLog& log) {
   constexpr Duration decision_timeout = 20s;
   if (user.admission.timed_out_times.is_empty()) return;
-  for (const TimeSpan undecided :
-       user.admission.timed_out_times& to_times(user.enforced & user.connected)) {
+  for (const TimeSpan undecided : (user.admission.timed_out_times - find_registry_waits(user)) &
+                                      to_times(user.enforced & user.connected)) {
     if (undecided.get_length() <= user.context.scale_deadline(decision_timeout)) continue;
     log.add_violation(ViolationKind::unanswered_request,
                       {undecided.start, user.id, std::nullopt,

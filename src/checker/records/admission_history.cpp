@@ -25,6 +25,7 @@ class AdmissionReplay {
   AdmissionHistory take_history() {
     end_admission(infinite_time);
     end_timeouts(infinite_time);
+    end_increase(infinite_time);
     start_entitlement(infinite_time);
     history_.terms = terms_.take_history();
     return std::move(history_);
@@ -42,6 +43,8 @@ class AdmissionReplay {
   void apply_request(const AdmissionRecord& row) {
     start_entitlement(row.time);
     terms_.apply_request(row, is_admitted());
+    end_increase(row.time);
+    if (is_increase(row)) increase_since_ = row.time;
     if (find_pending_exchange() == nullptr) {
       history_.exchanges.push_back({.pending = {row.time, infinite_time},
                                     .sequence = row.sequence,
@@ -68,6 +71,7 @@ class AdmissionReplay {
     if (row.event == AdmissionEvent::admitted) {
       check_acknowledged_terms(row);
       check_admission_epoch(row);
+      last_acknowledgement_ = row;
       terms_.apply_acknowledgement(row, is_admitted());
       update_rank(row);
       start_entitlement(row.time);
@@ -116,6 +120,17 @@ class AdmissionReplay {
     }
   }
 
+  bool is_increase(const AdmissionRecord& request) const {
+    const AdmissionRecord& current = last_acknowledgement_;
+    return request.min_rate_bps > 0 &&
+           (!is_admitted() || request.min_rate_bps > current.min_rate_bps ||
+            request.max_links < current.max_links || request.protection > current.protection);
+  }
+
+  void end_increase(Time time) {
+    history_.increase_times.add_span({std::exchange(increase_since_, infinite_time), time});
+  }
+
   void end_timeouts(Time time) {
     if (first_timeout_) history_.timed_out_times.add_span({first_timeout_->time, time});
     first_timeout_.reset();
@@ -160,6 +175,8 @@ class AdmissionReplay {
   TermsReplay terms_;
   Epoch admission_epoch_ = 0;  ///< The latest of this admission; 0 if no answer has stated it.
   std::optional<AdmissionRecord> first_timeout_;
+  AdmissionRecord last_acknowledgement_;
+  Time increase_since_ = infinite_time;
   Time admitted_since_ = infinite_time;
   Time suspended_since_ = infinite_time;
   Time unentitled_since_ = infinite_time;

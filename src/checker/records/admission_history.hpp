@@ -46,6 +46,8 @@ struct AdmissionHistory {
   std::vector<std::pair<Epoch, AdmissionRecord>> demotions;
   /// From each first `commit_timeout` to the next committed answer or release.
   TimeSet timed_out_times;
+  /// While the latest request is for a new or higher minimum, which also needs the registry.
+  TimeSet increase_times;
   /// `voided` rows other than a `commit_timeout` that a committed answer has overtaken.
   std::vector<AdmissionRecord> unjustified_voids;
 };

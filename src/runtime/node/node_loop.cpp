@@ -15,6 +15,7 @@
 #include "core/errors.hpp"
 #include "deployment/event_order.hpp"
 #include "history/timer_lag.hpp"
+#include "registry/registry_node.hpp"
 #include "runtime/node/replica_control.hpp"
 #include "runtime/system/child_process.hpp"
 #include "terminal_host/terminal_host.hpp"
@@ -59,9 +60,10 @@ wire::BeamRanges read_beam_ranges(const BeamInspector& inspector, BeamIndex beam
 }
 
 /// A query can come from another machine.
-void add_shortfalls(const Node& controller, wire::NodeAnswer& answer) {
+void add_shortfalls(const Node& node, wire::NodeAnswer& answer) {
   constexpr int max_shortfall_count = 32;
-  const std::optional<std::vector<Shortfall>> shortfalls = list_shortfalls(controller);
+  const std::optional<std::vector<Shortfall>> shortfalls =
+      dynamic_cast<const registry::RegistryNode&>(node).list_shortfalls();
   (*answer.mutable_metrics())["shortfalls_known"] = shortfalls.has_value();
   if (!shortfalls) return;
   for (const Shortfall& shortfall : *shortfalls | std::views::take(max_shortfall_count)) {
@@ -357,7 +359,7 @@ wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query
     return answer;
   }
   if (is_replica(resources_.role)) answer.set_status(describe_status(node));
-  if (resources_.role == Role::controller) add_shortfalls(node, answer);
+  if (resources_.role == Role::registry) add_shortfalls(node, answer);
   Metrics metrics = node.get_metrics();
   metrics.merge(resources_.transport.get_counters().to_metrics());
   metrics["cpu_seconds_total"] = to_seconds(read_cpu_time(::getpid()));

@@ -1,10 +1,9 @@
-"""Two regions admit the capacity of one cell if a leader does not learn its neighbour's loads."""
+"""Two regions sell the capacity of one cell once, although they do not learn each other's loads."""
 
 import json
 import subprocess
 
 import pytest
-from expected_failure import assert_promise, mark_known_issue, require_precondition
 
 NETWORK = """
 shells = [{ satellites = 4, planes = 1, inclination_deg = 0 }]
@@ -52,20 +51,19 @@ def count_minimums(program, directory, text):
     return json.loads(result.stdout)["admissions"]["admitted_minimums"]
 
 
+@pytest.mark.parametrize("seed", [1, 2, 3])
 @pytest.mark.parametrize("scenario, faults", [
-    pytest.param(
-        make_scenario((5, 8), 1), CUT + FAULT.format(7, "kill", "controller:0.*", ""),
-        marks=mark_known_issue("a failed leader's last admissions are unknown to its neighbour"),
-        id="unpublished_admissions"),
+    pytest.param(make_scenario((5, 8), 1), CUT + FAULT.format(7, "kill", "controller:0.*", ""),
+                 id="unpublished_admissions"),
     pytest.param(
         make_scenario((6, 6), 60),
         CUT + FAULT.format(4, "cut", "controller:0.*", 'peer = "cell:east*"')
         + FAULT.format(4, "cut", "controller:1.*", 'peer = "cell:west*"'),
-        marks=mark_known_issue("a lock request misses the only node that reaches both leaders"),
-        id="missed_lock_relay"),
+        id="one_common_access_node"),
 ])
-def test_regions_share_a_border_cell(program, tmp_path, scenario, faults):
+def test_regions_share_a_border_cell(program, tmp_path, scenario, faults, seed):
+    scenario = scenario.replace("duration_s = 16", f"duration_s = 16, seed = {seed}")
     capacity = count_minimums(program, tmp_path / "control", scenario)
-    require_precondition(10 < capacity < 100, f"expected a full cell, admitted {capacity}")
+    assert 10 < capacity < 100, f"expected a full cell, admitted {capacity}"
     admitted_count = count_minimums(program, tmp_path / "faults", scenario + faults)
-    assert_promise(admitted_count <= capacity + 2, f"{admitted_count} admitted, {capacity} fit")
+    assert admitted_count <= capacity + 2, f"{admitted_count} admitted, {capacity} fit"

@@ -1,4 +1,4 @@
-"""The first border lock grant of a term spans many datagrams, which the relay reorders."""
+"""A new leader admits soon, although its neighbour's loads span many reordered datagrams."""
 
 import json
 import subprocess

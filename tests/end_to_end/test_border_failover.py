@@ -1,4 +1,4 @@
-"""A new leader prefers committed border loads to the older ones that it has received itself."""
+"""A new leader that was cut off from its neighbour does not sell their full border again."""
 
 import time
 
@@ -10,7 +10,7 @@ MIN_RATE_BPS = 5_000_000
 MAX_GROWTH_FACTOR = 1.2
 
 
-def test_new_leader_uses_committed_border_loads(program, tmp_path):
+def test_new_leader_counts_the_minimums_of_its_neighbour(program, tmp_path):
     with start_regions(program, tmp_path, (9, 11)) as (cluster, client):
         longitudes_deg = list_region_longitudes(client)
         west_region = longitudes_deg.index(min(longitudes_deg))

@@ -1,0 +1,45 @@
+// Divides the room for best effort among the regions that share it. See docs/admission-control.md.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "forecast/borders.hpp"
+
+namespace skylease::controller {
+
+/// Where N regions share beams or cells, each takes at most one Nth of the room until the others
+/// have confirmed its loads. No timeout renews a share.
+class BorderShares {
+ public:
+  BorderShares(const Network& network, RegionId region)
+      : network_(network), region_(region), reach_(network) {}
+
+  /// Returns how many users must still fit in `tile` for the other regions' shares.
+  double count_reserved_users(TileId tile, Epoch epoch);
+  /// The publications after `revision` will have the load of this admission.
+  void add_admission(TileId tile, std::uint64_t revision);
+  void handle_receipt(RegionId neighbour, std::uint64_t revision);
+  bool awaits_receipt(RegionId neighbour) const {
+    const auto found = neighbours_.find(neighbour);
+    return found != neighbours_.end() && found->second.total_count > 0;
+  }
+
+ private:
+  /// The admissions near one region that it has not confirmed.
+  struct Neighbour {
+    std::map<std::uint64_t, std::size_t> counts_by_revision;
+    std::size_t total_count = 0;
+  };
+
+  const std::vector<RegionId>& get_nearby_regions(TileId tile);
+
+  const Network& network_;
+  RegionId region_;
+  forecast::BeamReach reach_;
+  std::uint32_t network_revision_ = network_.revision;
+  boost::unordered_flat_map<std::uint32_t, std::vector<RegionId>> regions_by_tile_group_;
+  std::map<RegionId, Neighbour> neighbours_;
+};
+
+}  // namespace skylease::controller

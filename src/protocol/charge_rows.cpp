@@ -1,0 +1,29 @@
+#include "protocol/charge_rows.hpp"
+
+#include "protocol/term_changes.hpp"
+
+namespace skylease {
+
+auto RowCodec<HoldVerdict>::encode_row(const HoldVerdict& row) -> Values {
+  return {to_index(row.user), row.call_number, row.is_admitted, to_index(row.reason)};
+}
+
+std::optional<HoldVerdict> RowCodec<HoldVerdict>::decode_row(const Values& values) {
+  const auto [user, call_number, is_admitted, reason] = values;
+  if (is_admitted > 1 || reason > to_index(AdmissionReason::commit_timeout)) return std::nullopt;
+  return HoldVerdict{to_id<UserId>(user), call_number, is_admitted == 1,
+                     to_id<AdmissionReason>(reason)};
+}
+
+LedgerEntry make_hold(LedgerEntry request, const LedgerEntry* current) {
+  if (!current || !current->is_served()) return request;
+  request.terms.max_rate_bps = 0;
+  request.terms.min_rate_bps = std::max(request.terms.min_rate_bps, current->terms.min_rate_bps);
+  if (has_dedicated_copy(current->terms)) {
+    request.terms.protection = Protection::dedicated;
+    request.terms.max_links = current->terms.max_links;
+  }
+  return request;
+}
+
+}  // namespace skylease

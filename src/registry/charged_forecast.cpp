@@ -1,0 +1,198 @@
+#include "registry/charged_forecast.hpp"
+
+#include "core/work.hpp"
+
+namespace skylease::registry {
+namespace {
+
+bool has_destination(const LedgerEntry& entry) { return entry.state != LedgerState::admitted; }
+
+}  // namespace
+
+ChargedForecast::Charge* ChargedForecast::find_charge(RegionId region, UserId user) {
+  auto& charges = regions_[region].charges;
+  const auto found = charges.find(user);
+  return found == charges.end() ? nullptr : &found->second;
+}
+
+AdmissionLoad ChargedForecast::make_load(const LedgerEntry& entry) {
+  return cells_.assign_cell({.tile = entry.tile,
+                             .terms = entry.terms,
+                             .loss_db = entry.loss_db,
+                             .rain_loss_db = entry.rain_loss_db,
+                             .is_moving = entry.moving},
+                            {entry.lat_deg, entry.lon_deg});
+}
+
+void ChargedForecast::count_load(Charge& charge, const std::optional<AdmissionLoad>& load) {
+  if (charge.load) charged_rate_bps_ -= charge.load->terms.min_rate_bps;
+  if (load) charged_rate_bps_ += load->terms.min_rate_bps;
+  charge.load = load;
+}
+
+void ChargedForecast::replace_load(Charge& charge, const std::optional<AdmissionLoad>& load) {
+  if (charge.load == load) return;
+  if (charge.load) forecast_.remove_load(*charge.load);
+  if (load) forecast_.add_load(*load);
+  count_load(charge, load);
+}
+
+void ChargedForecast::update_load(Charge& charge) {
+  const LedgerEntry& entry = charge.entry;
+  const Charge* arrival =
+      has_destination(entry) ? find_charge(entry.destination, entry.user) : nullptr;
+  const bool is_superseded =
+      arrival && arrival != &charge && arrival->entry.get_version() >= entry.get_version();
+  replace_load(charge, is_superseded ? std::nullopt : std::optional(make_load(entry)));
+}
+
+boost::container::small_vector<RegionId, 2> ChargedForecast::list_sources(UserId user) const {
+  boost::container::small_vector<RegionId, 2> regions;
+  for (auto next = sources_.lower_bound({user, {}}); next != sources_.end() && next->first == user;
+       ++next) {
+    regions.push_back(next->second);
+  }
+  return regions;
+}
+
+void ChargedForecast::store_charge(RegionId region, const LedgerEntry& entry,
+                                   const std::optional<AdmissionLoad>& added_load) {
+  charge_work(Work::ledger_entry);
+  const UserId user = entry.user;
+  RegionCharges& own = regions_[region];
+  Charge& charge = own.charges[user];
+  if (has_destination(charge.entry)) {
+    sources_.erase({user, region});
+    departures_.erase({charge.entry.destination, user, region});
+  }
+  if (added_load) count_load(charge, added_load);
+  if (is_charge(entry)) {
+    charge.entry = entry;
+    charge.reading_count = own.reading_count;
+    if (has_destination(entry)) sources_.emplace(user, region);
+    if (entry.state == LedgerState::transferred)
+      departures_.emplace(entry.destination, user, region);
+    update_load(charge);
+  } else {
+    replace_load(charge, std::nullopt);
+    own.charges.erase(user);
+  }
+  for (const RegionId source : list_sources(user)) update_load(*find_charge(source, user));
+}
+
+void ChargedForecast::inherit_charge(RegionId region, const LedgerEntry& entry) {
+  store_charge(region, entry);
+}
+
+void ChargedForecast::change_charge(RegionId region, const LedgerEntry& entry,
+                                    const std::optional<AdmissionLoad>& added_load) {
+  store_charge(region, entry, added_load);
+  changes_[region].push_back(entry);
+}
+
+void ChargedForecast::end_charge(RegionId region, LedgerEntry entry) {
+  entry.state = LedgerState::released;
+  change_charge(region, entry);
+}
+
+void ChargedForecast::apply_report(RegionId region, const LedgerEntry& entry,
+                                   bool accepts_any_departure) {
+  if (Charge* const charge = find_charge(region, entry.user)) {
+    charge->reading_count = regions_[region].reading_count;
+    if (charge->entry != entry) change_charge(region, entry);
+    return;
+  }
+  // A ledger keeps its departures for ever. Versions rise along the path of a user.
+  const auto precedes_entry = [&](RegionId source) {
+    const LedgerEntry& earlier = find_charge(source, entry.user)->entry;
+    return earlier.destination == region && earlier.get_version() < entry.get_version();
+  };
+  if (is_charge(entry) && (entry.is_served() || accepts_any_departure ||
+                           std::ranges::any_of(list_sources(entry.user), precedes_entry))) {
+    change_charge(region, entry);
+  }
+}
+
+void ChargedForecast::complete_ledger(RegionId region) {
+  const RegionCharges& own = regions_[region];
+  std::vector<LedgerEntry> unreported_entries;
+  for (const auto& [user, charge] : own.charges) {
+    if (charge.reading_count != own.reading_count && charge.entry.is_served())
+      unreported_entries.push_back(charge.entry);
+  }
+  for (const LedgerEntry& entry : unreported_entries) end_charge(region, entry);
+}
+
+void ChargedForecast::list_departures(RegionId destination,
+                                      std::vector<LedgerEntry>& departures) const {
+  for (auto next = departures_.lower_bound({destination, {}, {}});
+       next != departures_.end() && std::get<0>(*next) == destination &&
+       departures.size() < max_charge_rows_per_call;
+       ++next) {
+    departures.push_back(regions_.at(std::get<2>(*next)).charges.at(std::get<1>(*next)).entry);
+  }
+}
+
+void ChargedForecast::end_departure(const LedgerEntry& departure) {
+  for (const RegionId source : list_sources(departure.user)) {
+    const LedgerEntry& entry = find_charge(source, departure.user)->entry;
+    if (entry.state == LedgerState::transferred && entry.destination == departure.destination &&
+        entry.get_version() == departure.get_version()) {
+      end_charge(source, entry);
+    }
+  }
+}
+
+// No other request may see the capacity of the old terms as free, so each has a call of its own.
+std::optional<AdmissionVerdict> ChargedForecast::admit_increase(RegionId region,
+                                                                const LedgerEntry& request,
+                                                                Charge& charge, Epoch epoch) {
+  const AdmissionLoad load = make_load(request);
+  replace_load(charge, std::nullopt);
+  const std::optional<AdmissionVerdict> verdict =
+      forecast_.admit_requests({&load, 1}, epoch).front();
+  if (verdict && verdict->admitted) {
+    change_charge(region, make_hold(request, &charge.entry), load);
+  } else {
+    update_load(charge);
+  }
+  return verdict;
+}
+
+std::vector<std::optional<AdmissionVerdict>> ChargedForecast::admit_requests(
+    std::span<const std::pair<RegionId, LedgerEntry>> requests, Epoch epoch) {
+  charge_work(Work::forecast_request, requests.size());
+  std::vector<std::optional<AdmissionVerdict>> verdicts(requests.size());
+  std::vector<AdmissionLoad> loads;
+  std::vector<std::size_t> indexes;
+  bool has_time = true;
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    const auto& [region, request] = requests[index];
+    Charge* const charge = find_charge(region, request.user);
+    if (!charge) {
+      loads.push_back(make_load(request));
+      indexes.push_back(index);
+    } else if (has_time) {
+      verdicts[index] = admit_increase(region, request, *charge, epoch);
+      has_time = verdicts[index].has_value();
+    }
+  }
+  const auto new_verdicts = forecast_.admit_requests(loads, epoch);
+  for (std::size_t rank = 0; rank < indexes.size(); ++rank) {
+    const auto& verdict = verdicts[indexes[rank]] = new_verdicts[rank];
+    const auto& [region, request] = requests[indexes[rank]];
+    if (verdict && verdict->admitted) change_charge(region, request, loads[rank]);
+  }
+  return verdicts;
+}
+
+void ChargedForecast::advance_epoch(Epoch epoch) {
+  if (cells_.set_epoch(epoch)) {
+    for (auto& [region, own] : regions_) {
+      for (auto& [user, charge] : own.charges) update_load(charge);
+    }
+  }
+  forecast_.advance_epoch(epoch);
+}
+
+}  // namespace skylease::registry

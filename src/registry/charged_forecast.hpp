@@ -1,0 +1,84 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <map>
+#include <set>
+
+#include "forecast/cells.hpp"
+#include "registry/charge_table.hpp"
+
+namespace skylease::registry {
+
+/// A leader's charges, the uncommitted ones too, and the forecast that has their loads. A user in
+/// transfer has a charge in two regions, of which the forecast has the later one.
+class ChargedForecast {
+ public:
+  /// By region, in order.
+  using Changes = std::map<RegionId, std::vector<LedgerEntry>>;
+
+  ChargedForecast(const Network& network, const Tunables& tunables, const ForecastHorizon& horizon)
+      : forecast_(network, tunables, horizon), cells_(network, horizon) {}
+
+  /// Adds a charge of the replicated table.
+  void inherit_charge(RegionId region, const LedgerEntry& entry);
+  /// Applies what `region` states. A departure counts only if the user is charged already, or if
+  /// `accepts_any_departure`.
+  void apply_report(RegionId region, const LedgerEntry& entry, bool accepts_any_departure);
+  /// Between these two, `region` reports all of its charges. The second ends the others.
+  void begin_ledger(RegionId region) { ++regions_[region].reading_count; }
+  void complete_ledger(RegionId region);
+
+  /// Appends some of the departures to `destination`.
+  void list_departures(RegionId destination, std::vector<LedgerEntry>& departures) const;
+  /// Ends the charge `departure`, whose destination has reported what became of the user.
+  void end_departure(const LedgerEntry& departure);
+
+  /// Returns the verdict on each request that the forecast has time for, and charges the holds.
+  std::vector<std::optional<AdmissionVerdict>> admit_requests(
+      std::span<const std::pair<RegionId, LedgerEntry>> requests, Epoch epoch);
+  void advance_epoch(Epoch epoch);
+
+  Changes take_changes() { return std::exchange(changes_, {}); }
+  CapacityForecast& get_forecast() { return forecast_; }
+  /// Returns the sum of the minimums that the forecast has.
+  std::uint64_t get_charged_rate_bps() const { return charged_rate_bps_; }
+
+ private:
+  struct Charge {
+    LedgerEntry entry;
+    std::optional<AdmissionLoad> load;  ///< What the forecast has.
+    std::uint32_t reading_count = 0;    ///< Of the region, at the last report.
+  };
+
+  struct RegionCharges {
+    boost::unordered_flat_map<UserId, Charge> charges;
+    std::uint32_t reading_count = 0;
+  };
+
+  Charge* find_charge(RegionId region, UserId user);
+  AdmissionLoad make_load(const LedgerEntry& entry);
+  void count_load(Charge& charge, const std::optional<AdmissionLoad>& load);
+  void replace_load(Charge& charge, const std::optional<AdmissionLoad>& load);
+  void update_load(Charge& charge);
+  /// Returns the regions whose charges of `user` name a destination.
+  boost::container::small_vector<RegionId, 2> list_sources(UserId user) const;
+  /// Stores `entry`, or ends the charge. `added_load` is one that the forecast has just admitted.
+  void store_charge(RegionId region, const LedgerEntry& entry,
+                    const std::optional<AdmissionLoad>& added_load = std::nullopt);
+  void change_charge(RegionId region, const LedgerEntry& entry,
+                     const std::optional<AdmissionLoad>& added_load = std::nullopt);
+  void end_charge(RegionId region, LedgerEntry entry);
+  std::optional<AdmissionVerdict> admit_increase(RegionId region, const LedgerEntry& request,
+                                                 Charge& charge, Epoch epoch);
+
+  CapacityForecast forecast_;
+  forecast::CellLocator cells_;
+  std::map<RegionId, RegionCharges> regions_;
+  std::set<std::pair<UserId, RegionId>> sources_;
+  /// The destination, user and source of each charge in the state `transferred`.
+  std::set<std::tuple<RegionId, UserId, RegionId>> departures_;
+  Changes changes_;
+  std::uint64_t charged_rate_bps_ = 0;
+};
+
+}  // namespace skylease::registry
