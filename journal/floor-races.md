@@ -60,3 +60,49 @@ Each of these was measured only together with the others.
 - A notice that arrives during the round of maps leaves no time to retain anything.
 - A cut of under 50 ms can go unnoticed. A first unit for every waiter every 2 s would cover it, at the cost of minimums.
 - A terminal that restarts while it requests ignores the token in the answer to its previous incarnation, so its offered floor can be preempted without a notice.
+
+# Second round, with charged work
+
+Of 3,000 realistic seeds from 9400000 and 670 from 9500000, 25 failed by a minimum or a claim. Each was traced from the terminal's claims, the maps'
+times and the node's floor table.
+
+| Seeds | Mechanism | Rule |
+|---|---|---|
+| 7 | A late map. On a contended beam, every grant ends with its epoch. A node started its placement 30 to 45 ms before the epoch, needed 20 to 47 ms for thousands of changes, and the host ran 2 ms slices of reviews between the map's datagrams | A node with a contended beam starts at the longest lead, and 7 µs earlier per change beyond that. A host with waiting input in the second half of an epoch runs no review or search |
+| 2 | A terminal released a surplus floor, and then got a notice for the one that it kept. The outcome `guaranteed` for units of the last map protected nothing | Before such a release, it asks for a guarantee of the floors that it keeps. The node gives it for one map if no request needs those units. The unprotected outcome is now `held` |
+| 2 | A search released a floor that it took for useless: a successor that waited for the only link slot, or the floor of the old rate during an increase | One predicate, `carries_owed_rate`, counts both. A search releases no floor that can serve |
+| 2 | A first unit replaced the user's own floor on that node, or evicted the link of a floor whose node was only suspected | Neither ends a floor that works |
+| 1 | A link that started after its node's interruption started a recovery, whose first unit preempted a minimum | Only links that were held then recover |
+| 1 | A dedicated copy carried the minimum during a suspicion. Retention left it to the search, and the search to the last epoch | Such a copy is retained |
+| 2 | Wrong verdicts. See below | |
+| 4 | `unserved_minimum`: units were spare for single epochs, over 20 times in 5 s | See below |
+| 4 | `unadopted_claim` after a leader's failure, on slow disks or a relay that loses 5% and reorders by 500 ms | None |
+
+**The first guess was wrong.** Most `displaced_minimum` vanished without charged work, which suggested a host that is too slow to search. In all but one of the traced seeds, no decision was late.
+
+## Verdicts
+
+| Error | Change |
+|---|---|
+| A version that a terminal discarded and adopted half a millisecond later counted twice. A beam then seemed to hold over 10,000 units, which voided the node's record of floors. It could also excuse a displacement | It counts once |
+| A user had asked for half of its minimum, and was preempted before the answer. The checker tested whether the half fitted, but the node knows only the acknowledged floor | The test uses the minimum that the user may hold |
+| A map was lost by radio just after a link to the same node had been evicted and adopted again. The old link's end made that a withdrawal | A link that ended before the grant started is not its link |
+
+## Spare units
+
+The figures are the highest share of the 2 s limit at which each run fails.
+
+| Scenario, runs | Before | Earlier maps and guarantees | And freed units offered at once |
+|---|---|---|---|
+| `departures_in_a_shortage`, 9 and 4 | 60, 65, 70, 75, 75; four below 60 | All below 60. Without the earlier maps: 60, 70 | Not run |
+| `minimum_is_displaced_without_a_fault`, 6 | Not run | 70, 75, 80, 80, 80, 90 | 60, 60, 70, 75; two below 60 |
+| `departures_leave_spare_units_in_rain`, 9 and 4 | 60 to 100 | 65, 75, 90, 95 | 85, 90, 95, 100 |
+
+A host used to offer only a departing user's units to its waiters with the release. It now does so for every floor that ends or shrinks. That helps most where minimums are lowered in a shortage.
+
+## What failed
+
+- **A guarantee for the untrimmed floor** alternated with the claim that trimmed it, for ever. Every shortage case then failed. A trim now needs no guarantee.
+- **Hiding units that were freed during a round of searches** from its later, lower ranks, and **freezing the rooms** for a round, changed nothing in `several` 9400457
+  (2,276 to 2,670 violations), where 7,500 trains cross tiles at 2,000 km/h in rain.
+- **A notice of one whole epoch for every preemption** would remove the need for guarantees. It was not built, because it delays every first unit and every step of a chain by 100 ms.

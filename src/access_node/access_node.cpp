@@ -99,7 +99,7 @@ class AccessNode final : public Node, public BeamInspector {
   Metrics get_metrics() const override {
     const MessageCounters& counters = shared_.counters;
     Metrics metrics{{"serving", shared_.serving},
-                    {"map_advance_seconds", to_seconds(get_advance())},
+                    {"map_advance_seconds", to_seconds(map_advance_.get_advance())},
                     {"accepted_plans_total", counters.accepted_plans},
                     {"stale_term_messages_total", counters.stale_term_messages},
                     {"other_rejections_total", counters.other_rejections},
@@ -133,7 +133,11 @@ class AccessNode final : public Node, public BeamInspector {
   /// The grant horizon allows for a renewal of one epoch from a clock that is `max_error` ahead, so
   /// an advance can use only the part of that bound that this clock provably does not.
   Duration get_advance() const {
-    return std::min(map_advance_.get_advance(), max_clock_error - clock_.get_max_lead());
+    const Duration lead = shared_.links.get_placement().has_contended_beam()
+                              ? get_contended_map_lead(shared_.links.get_update_count())
+                              : map_lead_;
+    return std::min(std::max(map_advance_.get_advance(), lead - map_lead_),
+                    max_clock_error - clock_.get_max_lead());
   }
   Time get_map_time(Epoch epoch) const {
     return get_epoch_start(epoch) - map_lead_ - get_advance();

@@ -62,7 +62,11 @@ void FloorTable::write_entry(UserId user, const Entry& entry) {
 bool FloorTable::hold_floor(const Rank& rank, Floor floor) {
   sent_notices_.erase(rank.user);
   const Entry previous = get_entry(rank.user);
-  write_entry(rank.user, {rank, floor});
+  write_entry(rank.user,
+              {.rank = rank,
+               .held = floor,
+               .is_guaranteed = previous.is_guaranteed &&
+                                floor.unit_count <= get_entry_units(previous, floor.beam)});
   // The remainder of the larger floor could carry less than the held one, which may still work.
   const bool lowers_modulation =
       previous.rank.kind >= FloorKind::offered && previous.held.beam == floor.beam &&
@@ -116,6 +120,25 @@ void FloorTable::guarantee_request(UserId user) {
   entry.is_guaranteed = true;
   if (entry.held.beam != entry.requested.beam) entry.held = {};
   write_entry(user, entry);
+}
+
+bool FloorTable::guarantee_held_floor(UserId user) {
+  Entry entry = get_entry(user);
+  int free_units = get_free_units(entry.held.beam);
+  for (const auto& [rank, unit_count] : beams_[entry.held.beam].units_by_rank) {
+    if (free_units >= 0 || rank >= entry.rank) break;
+    free_units += unit_count;
+  }
+  entry.is_guaranteed = free_units >= 0;
+  write_entry(user, entry);
+  return entry.is_guaranteed;
+}
+
+void FloorTable::end_guarantees() {
+  for (Beam& beam : beams_) {
+    for (const Rank& rank : std::exchange(beam.guaranteed_ranks, {}))
+      entries_.at(rank.user).is_guaranteed = false;
+  }
 }
 
 void FloorTable::grant_request(UserId user) {
@@ -244,6 +267,7 @@ std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& pla
     room->available_units -= added_units;
     grant_request(entry.rank.user);
   }
+  end_guarantees();
   return cut_held_floors();
 }
 

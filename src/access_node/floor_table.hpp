@@ -31,7 +31,7 @@ class FloorTable {
     Floor requested;
     /// The first epoch in which `requested` may take the units of lower ranks.
     std::optional<Epoch> preemption_epoch;
-    bool is_guaranteed = false;  ///< No later request takes the room of `requested`.
+    bool is_guaranteed = false;  ///< No later request takes its room in the next map.
     /// Before a demotion. A plan's request replaces `rank` even if it fails.
     std::optional<Rank> claimed_rank;
   };
@@ -42,6 +42,9 @@ class FloorTable {
   /// Makes sure that the next map has the requested floor. It is due, and needs no quarantine.
   /// A held floor on another beam ends now, so that waiters can claim its units for the same map.
   void guarantee_request(UserId user);
+  /// Makes sure that the next map has the held floor of `user`. Returns false if requests need its
+  /// units already.
+  bool guarantee_held_floor(UserId user);
   /// Makes `floor` held now. The link has its units in the last map, so only requests can conflict
   /// with it, and `take_notices` decides between them by rank. Returns false, and keeps only the
   /// held floor, if `floor` lowers its modulation and higher ranks leave no room for that.
@@ -112,6 +115,7 @@ class FloorTable {
   };
 
   void grant_request(UserId user);
+  void end_guarantees();
   void count_entry(const Entry& entry, int sign);
   void write_entry(UserId user, const Entry& entry);
   std::vector<Cut> list_cuts(BeamIndex beam, bool includes_requests) const;

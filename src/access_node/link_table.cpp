@@ -33,6 +33,13 @@ bool is_floor_planned(const FloorTable::Entry& entry, const Lease& lease) {
   return entry.held.is_empty() || lease.protection == (entry.rank.kind == FloorKind::copy);
 }
 
+/// True if `entry` holds a floor for a minimum that works wherever the floor of `claim` does. The
+/// claim can have crossed the first map with that floor.
+bool has_working_minimum(const FloorTable::Entry& entry, const Claim& claim) {
+  return (entry.rank.kind == FloorKind::offered || entry.rank.kind == FloorKind::confirmed) &&
+         entry.held.get_units_on_beam(claim.floor.beam) > 0 && entry.held.cqi <= claim.floor.cqi;
+}
+
 }  // namespace
 
 std::optional<std::vector<UserId>> LinkTable::apply_plan(RegionId region, const DecodedPlan& plan,
@@ -135,6 +142,8 @@ ClaimOutcome LinkTable::apply_claim(const Claim& claim, const Rank& rank, Epoch 
     return ClaimOutcome::granted;
   }
   if (is_revoked(user, claim.floor)) revoked_modulations_.erase(user);
+  if (claim.kind == ClaimKind::first_unit && has_working_minimum(floors_.get_entry(user), claim))
+    return ClaimOutcome::granted;
   const bool has_units =
       placement_.get_unit_count(user, claim.floor.beam) >= claim.floor.unit_count &&
       has_rate_for_floor(user, claim.floor);
@@ -170,7 +179,11 @@ ClaimOutcome LinkTable::apply_claim(const Claim& claim, const Rank& rank, Epoch 
   state.claimed_share = claim.is_share() ? std::optional(claim.floor) : std::nullopt;
   state.is_recovery = claim.kind == ClaimKind::recovery;
   if (state.is_recovery) mismatch_epochs_[user] = 0;
-  if (claim.is_minimum() && has_units) return ClaimOutcome::guaranteed;
+  if (claim.is_minimum() && has_units) {
+    return claim.kind == ClaimKind::replacement && floors_.guarantee_held_floor(user)
+               ? ClaimOutcome::guaranteed
+               : ClaimOutcome::held;
+  }
   if (claim.kind != ClaimKind::replacement || claim.preemption_delay_epochs > 1 ||
       !has_units_for_requests(claim.floor.beam) || !has_rate_for_requests()) {
     return ClaimOutcome::granted;

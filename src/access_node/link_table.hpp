@@ -58,6 +58,8 @@ class LinkTable {
   /// True if a link of `region` differed from its lease in the last map.
   bool has_claims(RegionId region) const { return claimed_regions_.contains(region); }
 
+  /// Returns how often links have changed since the last map. One link can count several times.
+  std::size_t get_update_count() const { return updated_users_.size(); }
   /// True if floors hold most of a contended beam. Waiters alone can be waiting for a late node.
   bool has_shortage() const;
 

@@ -10,8 +10,17 @@ namespace {
 
 /// The next delay can exceed the recent ones, so the advance is a multiple of their lateness.
 constexpr int safety_factor = 2;
+/// From the start of a placement until a host has applied the map, per changed link.
+constexpr Duration time_per_link_update = 7us;
+/// The flight of a map, and its wait for the maps of other nodes.
+constexpr Duration delivery_duration = 15ms;
 
 }  // namespace
+
+Duration get_contended_map_lead(std::size_t update_count) {
+  return std::clamp<Duration>(delivery_duration + time_per_link_update * update_count, max_map_lead,
+                              epoch_duration);
+}
 
 Duration MapAdvance::get_second_highest(const DelayWindow& delays) {
   std::array<Duration, 2> highest{};

@@ -33,4 +33,8 @@ class MapAdvance {
   std::size_t index_ = 0;
 };
 
+/// Returns how long before an epoch a node with a contended beam starts the placement of
+/// `update_count` changed links. All grants of that beam end if the map is late.
+Duration get_contended_map_lead(std::size_t update_count);
+
 }  // namespace skylease::access_node

@@ -70,7 +70,7 @@ auto RowCodec<ClaimResult>::encode_row(const ClaimResult& row) -> Values {
 
 std::optional<ClaimResult> RowCodec<ClaimResult>::decode_row(const Values& values) {
   const auto [user, outcome, kept_units, delay_epochs] = values;
-  if (outcome > to_index(ClaimOutcome::guaranteed) || kept_units > units_per_beam ||
+  if (outcome > to_index(ClaimOutcome::held) || kept_units > units_per_beam ||
       delay_epochs > UINT8_MAX) {
     return std::nullopt;
   }

@@ -14,7 +14,7 @@ enum class ClaimKind : std::uint8_t {
   minimum,     ///< A floor for the minimum or a part of it.
   first_unit,  ///< A floor of one unit.
   recovery,    ///< A share that ends by itself after `recovery_claim_epochs`.
-  /// A floor for the minimum that replaces working ones, so it asks for a guarantee.
+  /// A floor for the minimum for which the terminal ends working ones, so it asks for a guarantee.
   replacement,
   /// A release that also suspends the link's lease for `revocation_epochs`. If `floor` names a
   /// modulation, it affects only units on that beam with at least that modulation.
@@ -46,6 +46,7 @@ enum class ClaimOutcome : std::uint8_t {
   unauthorized,
   preempted,
   guaranteed,  ///< Granted, and no other claim can keep it out of the next map.
+  held,        ///< Granted at once, because the last map has its units. It can be preempted.
 };
 
 struct ClaimResult {

@@ -24,6 +24,16 @@ bool is_shown_by_map(const Claim& claim, const Link* link) {
          (grant.region == claim.region || grant.origin != GrantOrigin::restore);
 }
 
+/// Returns the units of a contended beam that `claim` gives up, unless a preemption takes them.
+int count_freed_units(const ClaimState& state, const Link& link, const Claim& claim) {
+  const Floor floor = state.get_held_floor(link);
+  if (!link.grant.floor.contended ||
+      std::ranges::count(state.notices, link.node, &PreemptionNotice::node) > 0 ||
+      !(claim.is_release() || (claim.is_minimum() && claim.floor.beam == floor.beam)))
+    return 0;
+  return floor.unit_count - claim.floor.unit_count;
+}
+
 template <typename Rows, typename Predicate>
 void erase_rows(Rows& rows, Predicate predicate) {
   rows.erase(std::remove_if(rows.begin(), rows.end(), predicate), rows.end());
@@ -92,12 +102,16 @@ void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim 
       congestion_.is_congested() ? granted_claim_timeout : share_claim_timeout;
   const Time expiry = clock_.get_time() + (has_floor ? claim_result_timeout : share_timeout);
   ClaimState& state = states_[terminal.user];
-  // Waiters can then claim a departing user's units for the first map that lacks it.
-  if (link && link->grant.floor.contended && claim.is_release() && !terminal.is_admitted()) {
-    const Floor released = state.get_held_floor(*link);
-    rooms_.add_claim(node, released.beam, -released.unit_count, get_next_request_time());
-  }
+  // Waiters can then claim the freed units for the first map that lacks them.
+  if (const int unit_count = link ? count_freed_units(state, *link, claim) : 0; unit_count > 0)
+    rooms_.add_claim(node, held_floor.beam, -unit_count, get_next_request_time());
   const Floor previous_floor = link && claim.is_minimum() ? state.get_held_floor(*link) : Floor{};
+  if (claim.kind == ClaimKind::replacement || claim.floor != previous_floor || !has_floor) {
+    erase_rows(state.guarantee_requests,
+               [&](const GuaranteeRequest& request) { return request.node == node; });
+  }
+  if (claim.kind == ClaimKind::replacement)
+    state.guarantee_requests.push_back({node, get_next_request_time()});
   auto& claims = state.claims;
   const auto previous = std::ranges::find(claims, node, &PendingClaim::node);
   Epoch outdated_epoch = initial_epoch;
@@ -156,13 +170,20 @@ ClaimState ClaimSender::update_state(const Terminal& terminal) {
     const Link* link = terminal.find_link(claim.node);
     return !state.find_claim(claim.node) && (!link || state.get_held_floor(*link).is_empty());
   });
+  erase_rows(state.guarantee_requests, [&](const GuaranteeRequest& request) {
+    return get_last_mapped_epoch(clock_.get_time()) > get_last_mapped_epoch(request.request_time);
+  });
+  if (!state.guarantee_requests.empty())
+    reviews_.schedule_review(terminal.user, get_end_of_maps(clock_.get_time()));
   for (const PendingClaim& pending : state.claims) {
     reviews_.schedule_review(terminal.user, pending.expiry);
   }
   for (const PreemptionNotice& notice : state.notices) {
     reviews_.schedule_review(terminal.user, get_epoch_start(notice.epoch));
   }
-  if (!state.claims.empty() || !state.notices.empty() || !state.rank_claims.empty()) return state;
+  if (!state.claims.empty() || !state.notices.empty() || !state.rank_claims.empty() ||
+      !state.guarantee_requests.empty())
+    return state;
   states_.erase(stored);
   shrink_if_sparse(states_);
   return {};
@@ -204,7 +225,17 @@ void ClaimSender::apply_result(AccessNodeId node, const wire::ClaimReply& reply,
   }
   const auto stored = states_.find(result.user);
   if (stored == states_.end()) return;
-  if (result.outcome == ClaimOutcome::granted || result.outcome == ClaimOutcome::guaranteed) {
+  const bool is_in_next_map =
+      result.outcome == ClaimOutcome::guaranteed || result.outcome == ClaimOutcome::held;
+  const bool is_granted = is_in_next_map || result.outcome == ClaimOutcome::granted;
+  for (GuaranteeRequest& request : stored->second.guarantee_requests) {
+    if (request.node != node || request.request_time > Time{reply.request_us()}) continue;
+    if (result.outcome == ClaimOutcome::full) request.guaranteed_epoch.reset();
+    if (result.outcome != ClaimOutcome::guaranteed) continue;
+    request.guaranteed_epoch = reply.epoch();
+    reviews_.request_review(result.user, Priority::urgent);
+  }
+  if (is_granted) {
     erase_rows(stored->second.rank_claims, [&](const RankClaim& claim) {
       return claim.node == node && claim.request_time <= Time{reply.request_us()};
     });
@@ -212,22 +243,21 @@ void ClaimSender::apply_result(AccessNodeId node, const wire::ClaimReply& reply,
   for (PendingClaim& pending : stored->second.claims) {
     if (pending.node != node || pending.request_time > Time{reply.request_us()}) continue;
     // The node repeats a notice that still holds after the claim.
-    const bool is_guaranteed = result.outcome == ClaimOutcome::guaranteed;
     if (pending.guaranteed_epoch && result.outcome == ClaimOutcome::full) {
       stored->second.preemption_epoch = reply.epoch();
       reviews_.note_preemption(result.user, reply.epoch());
     }
-    pending.guaranteed_epoch = is_guaranteed ? std::optional(reply.epoch()) : std::nullopt;
-    pending.is_granted = is_guaranteed || result.outcome == ClaimOutcome::granted;
+    pending.guaranteed_epoch = is_in_next_map ? std::optional(reply.epoch()) : std::nullopt;
+    pending.is_granted = is_granted;
     if (pending.is_granted) erase_notice();
-    if (is_guaranteed && pending.previous_floor.beam != pending.claim.floor.beam)
+    if (is_in_next_map && pending.previous_floor.beam != pending.claim.floor.beam)
       pending.previous_floor = {};
     // An unauthorized claim stays pending, so that it is not repeated at once.
     pending.is_refused = result.outcome == ClaimOutcome::full;
     pending.expiry =
         clock_.get_time() + (result.outcome == ClaimOutcome::unauthorized ? share_claim_timeout
                                                                           : granted_claim_timeout);
-    if (pending.is_refused || is_guaranteed ||
+    if (pending.is_refused || is_in_next_map ||
         (pending.is_granted && terminals_.get_terminal(result.user).has_contended_floor()))
       reviews_.request_review(result.user, Priority::urgent);
   }

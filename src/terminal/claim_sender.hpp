@@ -44,12 +44,20 @@ struct RankClaim {
   Time expiry{};
 };
 
+/// A claim that asked `node` to keep a floor in the next map.
+struct GuaranteeRequest {
+  AccessNodeId node{};
+  Time request_time{};
+  std::optional<Epoch> guaranteed_epoch;
+};
+
 /// What a terminal knows about its links beyond the maps.
 // NOLINTNEXTLINE(bugprone-exception-escape): moving a small_vector does not allocate.
 struct ClaimState {
   boost::container::small_vector<PendingClaim, 1> claims;  ///< At most one per access node.
   std::vector<PreemptionNotice> notices;
   std::vector<RankClaim> rank_claims;
+  std::vector<GuaranteeRequest> guarantee_requests;  ///< Since the last maps.
   /// Of the latest notice, also if the terminal has since released that floor.
   Epoch preemption_epoch = initial_epoch;
 

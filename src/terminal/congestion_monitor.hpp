@@ -33,6 +33,14 @@ class CongestionMonitor {
     return clock_.get_time() < lateness_end_ + congestion_duration && offset >= map_window_start &&
            offset < map_window_end;
   }
+  /// Datagrams wait while maps arrive. They precede all other work, because a map that is applied
+  /// after the start of its epoch interrupts every grant of one epoch.
+  bool has_waiting_maps() const {
+    return clock_.get_input_delay() > max_map_wait &&
+           clock_.get_time() - get_epoch_start(clock_.get_current_epoch()) >= map_window_start;
+  }
+
+  static constexpr Duration max_map_wait = 1ms;
 
  private:
   const HostClock& clock_;

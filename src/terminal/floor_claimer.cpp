@@ -50,10 +50,11 @@ bool FloorClaimer::retain_units(const Terminal& terminal, const FloorSet& floors
         (view->has_notice || get_rate_bps(view->floor) >= get_rate_bps(floor)))
       continue;
     const NodeState& node = nodes_.get_node(link.node);
-    // On a suspicion, a search claims the units of an uncontended beam.
+    // On a suspicion, a search claims the best-effort units of an uncontended beam.
     const bool is_eligible = trusts_suspected_nodes
                                  ? !node.has_failed(epoch)
-                                 : node.is_healthy() && link.grant.floor.contended;
+                                 : node.is_healthy() && (link.grant.floor.contended ||
+                                                         link.grant.floor.kind == FloorKind::copy);
     if (link.held && !floor.is_empty() && parts.size() < parts.capacity() && is_eligible &&
         count_working_epochs(radio_, terminal.user, link.node, floor, epoch) > 0) {
       parts.push_back({link.node, floor});
@@ -87,14 +88,32 @@ FloorSet FloorClaimer::update_floors(const Terminal& terminal) {
   return floors;
 }
 
-// A planned floor is the leader's to remove, unless other minimums may need its units.
-void FloorClaimer::release_floor(const Terminal& terminal, const FloorView& view) {
-  if (view.is_suspected) return;
-  if (!view.link || (terminal.admission.suspended && view.link->held) ||
-      view.link->grant.origin == GrantOrigin::restore || view.link->grant.floor.contended ||
-      view.floor != view.link->grant.get_floor()) {
-    claims_.send_claim(terminal, view.node, {.kind = ClaimKind::release});
+bool FloorClaimer::require_guarantees(const Terminal& terminal, const FloorSet& floors,
+                                      const FloorParts& parts) {
+  const Epoch next_epoch = get_last_mapped_epoch(clock_.get_time()) + 1;
+  const std::vector<GuaranteeRequest> requests = claims_.update_state(terminal).guarantee_requests;
+  bool has_guarantees = true;
+  for (const FloorPart& part : parts) {
+    // On other beams, a preemption waits for grants of several epochs.
+    if (!floors.find_floor(part.node)->is_contended()) continue;
+    const auto request = std::ranges::find(requests, part.node, &GuaranteeRequest::node);
+    if (request == requests.end())
+      claim_floor(terminal, part.node, part.floor, std::nullopt, ClaimKind::replacement);
+    has_guarantees &= request != requests.end() && request->guaranteed_epoch == next_epoch;
   }
+  return has_guarantees;
+}
+
+bool FloorClaimer::is_releasable(const Terminal& terminal, const FloorView& view) {
+  return !view.is_suspected &&
+         (!view.link || (terminal.admission.suspended && view.link->held) ||
+          view.link->grant.origin == GrantOrigin::restore || view.link->grant.floor.contended ||
+          view.floor != view.link->grant.get_floor());
+}
+
+void FloorClaimer::release_floor(const Terminal& terminal, const FloorView& view) {
+  if (is_releasable(terminal, view))
+    claims_.send_claim(terminal, view.node, {.kind = ClaimKind::release});
 }
 
 void FloorClaimer::set_suspended(Terminal& terminal, bool is_suspended) {

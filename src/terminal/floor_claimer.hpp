@@ -22,6 +22,13 @@ class FloorClaimer {
                    ClaimKind kind = ClaimKind::minimum);
   /// Reads the floors, after claiming the units of the last maps that the minimum depends on.
   FloorSet update_floors(const Terminal& terminal);
+  /// Returns true if no preemption can take `parts` in the next map. Otherwise it asks their access
+  /// nodes for that guarantee, at most once per map.
+  bool require_guarantees(const Terminal& terminal, const FloorSet& floors,
+                          const FloorParts& parts);
+  /// A planned floor is the leader's to remove, unless other minimums may need its units.
+  static bool is_releasable(const Terminal& terminal, const FloorView& view);
+  /// Does nothing unless the floor is releasable.
   void release_floor(const Terminal& terminal, const FloorView& view);
   void set_suspended(Terminal& terminal, bool is_suspended);
 

@@ -174,8 +174,7 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
   };
   // Floors that leave the minimum unserved in any case need not wait for the map of their
   // successor.
-  const bool needs_floors = floors.is_served_by_maps() || floors.may_need_failing_floors() ||
-                            floors.expects_service(true);
+  const bool needs_floors = floors.carries_owed_rate() || floors.may_need_failing_floors();
   add_parts([&](const FloorView& view) {
     return view.is_established() || (!needs_floors && view.is_pending && !view.awaits_result &&
                                      view.is_durable && !view.is_suspected);
@@ -208,6 +207,13 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
     }
     return time + (view.is_contended() ? max_drop_detection_time : suspicion_duration);
   };
+  // A notice for the remaining floors could arrive too late to take the others back.
+  std::optional<bool> has_guarantees;
+  const auto may_end = [&](const FloorView& view) {
+    if (!needs_floors || view.get_serving_bps() == 0) return true;
+    if (!has_guarantees) has_guarantees = claimer_.require_guarantees(terminal, floors, parts);
+    return *has_guarantees;
+  };
   for (const FloorView& view : floors) {
     const auto part = std::ranges::find(parts, view.node, &FloorPart::node);
     if (part == parts.end()) {
@@ -218,7 +224,7 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
       } else if (view.working_epochs == 0 && !view.is_suspected && view.link &&
                  view.link->grant.floor.kind == FloorKind::confirmed) {
         claims_.send_claim(terminal, view.node, {.kind = ClaimKind::release});
-      } else {
+      } else if (FloorClaimer::is_releasable(terminal, view) && may_end(view)) {
         claimer_.release_floor(terminal, view);
       }
     } else if (part->floor != view.floor) {

@@ -165,12 +165,13 @@ void FloorSearcher::claim_parts(const Terminal& terminal, const FloorSet& floors
        (is_simultaneous && (floors.begin() != floors.end() || parts.front().preempts))))
     return;
 
-  std::int64_t surplus_bps = floors.sum_rates(&FloorView::unpreempted_bps) -
-                             terminal.admission.get_owed_rate_bps(clock_.get_current_epoch());
-  const bool needs_floors = surplus_bps >= 0;
+  // Floors that can still serve end only for guaranteed ones, in `FloorKeeper::release_surplus`.
+  const bool needs_floors = floors.carries_owed_rate();
   const bool is_replacement =
       needs_floors && (is_simultaneous || (!floors.is_served() &&
                                            std::ranges::any_of(floors, &FloorView::is_contended)));
+  std::int64_t surplus_bps = floors.sum_rates(&FloorView::unpreempted_bps) -
+                             terminal.admission.get_owed_rate_bps(clock_.get_current_epoch());
   const auto try_give_up = [&](std::int64_t rate_bps) {
     if (rate_bps <= 0 || !needs_floors) return true;
     if (rate_bps > surplus_bps) return false;
@@ -179,7 +180,8 @@ void FloorSearcher::claim_parts(const Terminal& terminal, const FloorSet& floors
   };
   for (const auto& [node, floor, preempts, needs_lead] : parts) {
     const FloorView* view = floors.find_floor(node);
-    if (view && (view->floor == floor || !try_give_up(view->unpreempted_bps - get_rate_bps(floor))))
+    if (view &&
+        (view->floor == floor || !try_give_up(view->get_serving_bps() - get_rate_bps(floor))))
       continue;
     if (view && floors.may_need_failing_floors() && floor.beam == view->held_floor.beam &&
         floor.unit_count < view->held_floor.unit_count)
@@ -197,7 +199,7 @@ void FloorSearcher::claim_parts(const Terminal& terminal, const FloorSet& floors
     return;
   for (const FloorView& view : floors) {
     if (std::ranges::count(parts, view.node, &FloorPart::node) == 0 &&
-        try_give_up(view.unpreempted_bps)) {
+        (!needs_floors || view.get_serving_bps() == 0)) {
       claimer_.release_floor(terminal, view);
     }
   }

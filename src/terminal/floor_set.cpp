@@ -16,7 +16,10 @@ std::int64_t get_rate_bps(Floor floor) {
 
 FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const NodeTable& nodes,
                    Radio& radio, Epoch epoch)
-    : terms_(terminal.admission.terms) {
+    : terms_(terminal.admission.terms),
+      owed_rate_bps_(terminal.admission.get_owed_rate_bps(epoch + 1)) {
+  if (const std::uint32_t requested_bps = terminal.admission.get_requested_terms().min_rate_bps)
+    owed_rate_bps_ = std::min(owed_rate_bps_, requested_bps);
   const auto count_epochs = [&](AccessNodeId node, Floor floor) {
     return count_working_epochs(radio, terminal.user, node, floor, epoch);
   };
@@ -114,23 +117,28 @@ std::int64_t FloorSet::sum_rates(std::int64_t FloorView::*rate_bps) const {
   return sum_bps;
 }
 
+bool FloorSet::carries_owed_rate() const {
+  return std::max(sum_rates(&FloorView::unpreempted_bps),
+                  sum_usable_rates(&FloorView::expected_bps, true)) >= owed_rate_bps_;
+}
+
 bool FloorSet::expects_service(bool trusts_suspected_nodes) const {
-  return carries_minimum(&FloorView::expected_bps, trusts_suspected_nodes);
+  return sum_usable_rates(&FloorView::expected_bps, trusts_suspected_nodes) >= terms_.min_rate_bps;
 }
 
 bool FloorSet::expects_service_after_preemptions() const {
-  return carries_minimum(&FloorView::remaining_bps, true);
+  return sum_usable_rates(&FloorView::remaining_bps, true) >= terms_.min_rate_bps;
 }
 
-bool FloorSet::carries_minimum(std::int64_t FloorView::*rate_bps,
-                               bool trusts_suspected_nodes) const {
+std::int64_t FloorSet::sum_usable_rates(std::int64_t FloorView::*rate_bps,
+                                        bool trusts_suspected_nodes) const {
   boost::container::small_vector<std::int64_t, 4> rates_bps;
   for (const FloorView& view : views_) {
     if (trusts_suspected_nodes || !view.is_suspected) rates_bps.push_back(view.*rate_bps);
   }
   std::ranges::sort(rates_bps, std::greater{});
   rates_bps.resize(terms_.max_links);
-  return std::reduce(rates_bps.begin(), rates_bps.end()) >= terms_.min_rate_bps;
+  return std::reduce(rates_bps.begin(), rates_bps.end());
 }
 
 bool FloorSet::may_need_failing_floors() const {

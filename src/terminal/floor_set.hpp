@@ -38,6 +38,8 @@ struct FloorView {
   bool is_durable = false;  ///< `floor` works for `claim_lead_epochs`, unless its node has failed.
   bool is_suspected = false;  ///< Its node may have failed.
 
+  /// Returns what the floor carries in the next epoch unless it is preempted.
+  std::int64_t get_serving_bps() const { return std::max(unpreempted_bps, expected_bps); }
   /// True if the terminal can give up other floors for this one.
   bool is_established() const { return is_durable && is_confirmed(); }
   bool is_contended() const { return link && link->grant.floor.contended; }
@@ -64,6 +66,9 @@ class FloorSet {
   bool is_served_by_maps() const {
     return sum_rates(&FloorView::unpreempted_bps) >= terms_.min_rate_bps;
   }
+  /// True if the floors carry the rate that is owed now, whether or not a preemption is announced.
+  /// During a change of the minimum, that is the lower of the two rates.
+  bool carries_owed_rate() const;
   /// True if the next maps will carry the minimum unless a floor is preempted.
   bool expects_service(bool trusts_suspected_nodes) const;
   /// True if the next maps will carry the minimum despite the notices.
@@ -76,9 +81,12 @@ class FloorSet {
   Epoch get_served_epochs() const;
 
  private:
-  bool carries_minimum(std::int64_t FloorView::*rate_bps, bool trusts_suspected_nodes) const;
+  /// Sums the highest rates within the link limit.
+  std::int64_t sum_usable_rates(std::int64_t FloorView::*rate_bps,
+                                bool trusts_suspected_nodes) const;
 
   ServiceTerms terms_;
+  std::uint32_t owed_rate_bps_;
   /// In the order in which the terminal keeps them: by rate, then uncontended, planned and held.
   boost::container::small_vector<FloorView, 4> views_;
 };

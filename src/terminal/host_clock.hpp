@@ -45,6 +45,7 @@ class HostClock {
   /// its own lateness to its peers.
   Time get_running_time() const { return now_ - stall_duration_; }
   Duration get_stall_duration() const { return stall_duration_; }
+  Duration get_input_delay() const { return input_delay_; }
   bool has_input_backlog() const { return input_delay_ > max_normal_input_delay; }
   /// Returns when the next slice of work may start, which is normally after `pause`.
   Time get_next_slice(Duration pause) const {

@@ -145,8 +145,9 @@ bool LinkTable::can_adopt(Terminal& terminal, const Link& link, bool has_new_uni
   // A floor that is predicted to fail can still work, so only a whole replacement evicts it.
   for (const Link& other : terminal.links) rate_bps += other.held ? 0 : get_working_bps(other);
   const Floor floor = evicted.grant.get_floor();
+  const NodeState& node = nodes_.get_node(evicted.node);
   return rate_bps >= min_rate_bps || floor.is_empty() ||
-         nodes_.get_node(evicted.node).map_overdue ||
+         (node.map_overdue && node.renewed_epoch < clock_.get_current_epoch()) ||
          radio_.get_cqi(terminal.user, evicted.node, to_beam_mask(floor.beam),
                         clock_.get_current_epoch()) < floor.cqi;
 }

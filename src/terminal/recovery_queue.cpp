@@ -238,7 +238,7 @@ bool RecoveryQueue::request_recovery(Terminal& terminal) {
 }
 
 bool RecoveryQueue::is_interrupted_since(const Link& link, Time time) const {
-  return nodes_.get_node(link.node).interruption_time > time;
+  return nodes_.get_node(link.node).interruption_time > std::max(time, link.start - 1us);
 }
 
 void RecoveryQueue::start_recovery(Terminal& terminal) {

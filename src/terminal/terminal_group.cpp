@@ -372,6 +372,7 @@ void TerminalGroup::handle_timer() {
   if (clock_.get_time() >= maps_.get_detection_start()) beacons_.handle_timer();
   suspend_preempted_users();
   retain_mapped_units();
+  if (congestion_.has_waiting_maps()) return;
   if (floor_searcher_.is_searching()) return review_terminals();
   if (congestion_.yields_to_maps()) return;
   if (clock_.get_time() >= next_review_slice_) review_terminals();
@@ -379,6 +380,8 @@ void TerminalGroup::handle_timer() {
 }
 
 Time TerminalGroup::get_next_timer() const {
+  if (congestion_.has_waiting_maps())
+    return std::min(next_tick_, clock_.get_time() + CongestionMonitor::max_map_wait);
   if (floor_searcher_.is_searching()) return clock_.get_time();
   const Time next_work = std::min(reviews_.get_next_tick(), floor_searcher_.get_next_search_time());
   const Time next_review = std::max({next_review_slice_, clock_.get_time(),

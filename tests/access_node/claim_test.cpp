@@ -336,7 +336,7 @@ TEST_F(ClaimTest, UnitsOfTheLastMapAreHeldAtOnceAgainstALowerRequest) {
   send_claim(make_claim(2, units_per_beam, units_per_beam));
   send_claim(make_claim(1, 30, 30));
   EXPECT_THAT(take_results(),
-              ElementsAre(IsResult(2, granted), IsResult(1, guaranteed), IsResult(2, full)));
+              ElementsAre(IsResult(2, granted), IsResult(1, held), IsResult(2, full)));
   run_for(100ms);
   EXPECT_EQ(get_grant(1).floor.unit_count, 30);
 }
@@ -353,6 +353,50 @@ TEST_F(ClaimTest, ReplacementIsGuaranteedUnlessItsUnitsAreInQuarantine) {
   claim.user = UserId{3};
   send_claim(claim);
   EXPECT_THAT(take_results(), ElementsAre(IsResult(3, granted)));
+}
+
+/// User 3 holds all of beam 5, which is contended.
+class FullBeamTest : public ClaimTest {
+ protected:
+  FullBeamTest() {
+    send_claim(held_claim);
+    run_for(500ms);
+    take_results();
+    held_claim.kind = ClaimKind::replacement;
+    preempting_claim.preemption_delay_epochs = 1;
+  }
+
+  Claim held_claim = make_claim(3, units_per_beam, units_per_beam, 5);
+  Claim preempting_claim = make_claim(2, 30, 30, 5);
+};
+
+TEST_F(FullBeamTest, GuaranteeProtectsAHeldFloorForOneMap) {
+  send_claim(held_claim);
+  send_claim(preempting_claim);
+  EXPECT_THAT(take_results(), ElementsAre(IsResult(3, guaranteed), IsResult(2, full)));
+  run_for(100ms);
+  send_claim(preempting_claim);
+  EXPECT_THAT(take_results(), ElementsAre(IsResult(2, granted), IsResult(3, preempted)));
+}
+
+TEST_F(FullBeamTest, FloorWithANoticeGetsNoGuarantee) {
+  send_claim(preempting_claim);
+  take_results();
+  send_claim(held_claim);
+  EXPECT_THAT(take_results(), ElementsAre(IsResult(3, held), IsResult(3, preempted)));
+}
+
+TEST_F(FullBeamTest, FirstUnitDoesNotReplaceAFloorThatWorks) {
+  Claim claim = make_claim(3, 1, 1, 5);
+  claim.kind = ClaimKind::first_unit;
+  send_claim(claim);
+  run_for(100ms);
+  EXPECT_EQ(get_units(3), units_per_beam);
+}
+
+TEST_F(FullBeamTest, MapsLeaveAtTheLongestLead) {
+  const wire::GrantMap& map = hosts[0].maps.back();
+  EXPECT_NEAR((get_epoch_start(map.epoch()) - Time{map.sent_us()}) / 1.0ms, max_map_lead / 1ms, 1);
 }
 
 TEST_F(ClaimTest, EmptyBeamWithAWaiterIsContendedFromItsFirstFloor) {

@@ -74,6 +74,18 @@ TEST_F(DisplacementTest, RadioLossExcusesAMissedMapButNoRevocation) {
   EXPECT_EQ(count_violations(), one_displacement);
 }
 
+TEST_F(DisplacementTest, EndOfAnEarlierLinkToTheNodeIsNoWithdrawal) {
+  scenario.relay = {{.radio_loss = 0.1}};
+  grants.front().start_epoch = 99;
+  add_grant(0, cell_c, {20, 99});
+  links.front().start = 9860ms;
+  add_link(0, cell_a, 2s, 9860ms, LinkEndReason::link_limit);
+  EXPECT_EQ(count_violations()["displaced_minimum"], 0);
+  links.front().end = 10s;
+  links.front().end_reason = LinkEndReason::link_limit;
+  EXPECT_EQ(count_violations()["displaced_minimum"], 1);
+}
+
 TEST_F(DisplacementTest, OnlyAFaultOfTheServingNodeExcusesAMissedMap) {
   add_fault("kill", Role::gateway, 0, 9800ms);
   add_fault("pause", Role::access_node, cell_c, 9700ms, 9800ms);
@@ -177,6 +189,28 @@ TEST_F(DisplacementTest, PreemptionByAHigherRankNeedsANoticeInTheFirstLostEpoch)
   admissions.back().time -= 1ms;
   EXPECT_EQ(count_violations(), Counts{});
   EXPECT_EQ(count_exemptions(), (Counts{{"preemption", 1}}));
+}
+
+TEST_F(DisplacementTest, FloorIsPreemptedWholeUntilALowerMinimumIsAcknowledged) {
+  revoke_grant();
+  add_event(0, 9s, request, 2, min_rate_bps / 2);
+  add_event(0, 10s, suspended, 2);
+  add_waiting_successor(1s);
+  grants.back().units.unit_count = units_per_beam - min_rate_units + 1;
+  grants.back().rate_bps = grants.back().units.unit_count * get_unit_rate_bps(granted_cqi);
+  EXPECT_EQ(count_violations()["displaced_minimum"], 0);
+  add_event(0, 9200ms, admitted, 2, min_rate_bps / 2);
+  EXPECT_EQ(count_violations()["displaced_minimum"], 1);
+}
+
+TEST_F(DisplacementTest, VersionThatIsDiscardedAndThenAdoptedCountsOnce) {
+  revoke_grant();
+  add_event(0, 10s, suspended);
+  add_waiting_successor(1s);
+  grants.back().units.unit_count = units_per_beam / 2;
+  grants.back().rate_bps = units_per_beam / 2 * get_unit_rate_bps(granted_cqi);
+  grants.emplace_back(GrantRecord(grants.back())).adopted = false;
+  EXPECT_EQ(count_violations()["displaced_minimum"], 1);
 }
 
 /// Only cell A records that user 2, of a higher rank, fills its beam in epoch 100.

@@ -83,6 +83,19 @@ TEST_F(BacklogTest, MinimumIsNotReviewedBehindIdleUsers) {
   EXPECT_THAT(std::span(reviewed_users).first(2), testing::Contains(UserId{user_count - 1}));
 }
 
+TEST_F(BacklogTest, NoReviewPrecedesMapsThatWait) {
+  admit_users(0);
+  int review_count = 0;
+  group.set_review_observer([&](const Terminal& /*terminal*/) { ++review_count; });
+  context.input_delay = 2ms;
+  group.request_review(UserId{0});
+  run_until(context.now + 20ms);
+  EXPECT_EQ(review_count, 0);
+  context.input_delay = 0ms;
+  run_until(context.now + 2ms);
+  EXPECT_GT(review_count, 0);
+}
+
 TEST_F(BacklogTest, CopyThatCarriesAMinimumIsRetainedAheadOfABacklog) {
   admit_users(0);
   constexpr UserId last_user{user_count - 1};

@@ -369,6 +369,15 @@ TEST_F(Floors, ContendedCopyIsClaimedOnceTheNodeOfTheFloorIsSuspected) {
   EXPECT_EQ(claims[0].row.floor, planned_floor);
 }
 
+TEST_F(Floors, DedicatedCopyIsClaimedOnceTheNodeOfTheFloorIsSuspected) {
+  start_minimum();
+  const Floor floor = make_floor(min_rate_bps, channel_cqi);
+  send_map(1, 6, {{make_floor_grant(floor, GrantOrigin::protection, FloorKind::copy)}});
+  send_map(0, 6, {.probe_missed = true});
+  run_reviews();
+  EXPECT_THAT(claims, ElementsAre(IsClaim(1, minimum)));
+}
+
 TEST_F(Floors, WaiterClaimsAFirstUnitAfterAShortInterruptionAndReleasesIt) {
   rooms[0] = make_room(0, 1);
   admit_user({.min_rate_bps = min_rate_bps});
@@ -386,6 +395,20 @@ TEST_F(Floors, WaiterClaimsAFirstUnitAfterAShortInterruptionAndReleasesIt) {
   EXPECT_EQ(claims.back().row.cap_units, 0);
 }
 
+TEST_F(Floors, LinkThatStartsAfterAnInterruptionNeedsNoRecovery) {
+  radio.valid_epochs = 100;
+  admit_user({}, 0, other_user);
+  admit_user();
+  send_map(0, 2, {{make_grant({0, 1}, 1, other_user)}});
+  send_map(1, 2, {{make_standby()}});
+  renew_links({1}, 3, 8);
+  renew_links({0, 1}, 9, 10);
+  send_map(0, 11, {{make_standby()}});
+  run_reviews();
+  ASSERT_EQ(group.get_links(user).size(), 2);
+  EXPECT_FALSE(group.get_terminal(user).recovery_epoch);
+}
+
 TEST_F(Floors, WaiterClaimsTheUnitsOfADepartureBetweenMapsWithItsRelease) {
   rooms.fill(make_room(0));
   for (auto& room : rooms) room->is_reassignable = true;
@@ -400,6 +423,24 @@ TEST_F(Floors, WaiterClaimsTheUnitsOfADepartureBetweenMapsWithItsRelease) {
   ASSERT_THAT(claims, ElementsAre(IsClaim(0, release), IsClaim(0, minimum)));
   EXPECT_EQ(claims[1].row.user, other_user);
   EXPECT_TRUE(is_between_maps(claims[1].time));
+}
+
+TEST_F(Floors, WaiterClaimsTheUnitsThatALowerMinimumFreesAtOnce) {
+  rooms.fill(make_room(0));
+  for (auto& room : rooms) room->is_reassignable = true;
+  planned_grant.floor.contended = true;
+  start_minimum();
+  admit_user({.min_rate_bps = min_rate_bps / 4}, 0, other_user);
+  const ServiceTerms terms{.min_rate_bps = min_rate_bps / 4};
+  group.request_admission(user, terms);
+  renew_links({0, 1}, 6, 10);
+  run_until(get_epoch_start(10));
+  claims.clear();
+  rooms[0].reset();
+  send_answer({.user = user, .sequence = 2, .terms = terms});
+  run_until(context.now + 20ms);
+  ASSERT_THAT(claims, ElementsAre(IsClaim(0, minimum), IsClaim(0, minimum)));
+  EXPECT_EQ(claims[1].row.user, other_user);
 }
 
 TEST_F(Floors, SlowSearchesContinueInTheNextTimerCallInOrderOfRank) {

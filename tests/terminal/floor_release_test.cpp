@@ -5,7 +5,10 @@
 namespace skylease::terminal {
 namespace {
 
+using testing::AnyOf;
 using testing::Contains;
+using testing::Each;
+using testing::Not;
 using enum ClaimKind;
 
 constexpr std::uint32_t min_rate_bps = 256'000;
@@ -21,6 +24,7 @@ class FloorRelease : public GroupFixture {
  protected:
   FloorRelease() {
     rooms.fill(make_room(0));
+    claim_outcome = ClaimOutcome::guaranteed;
     admit_user({.min_rate_bps = min_rate_bps});
     send_map(0, 1, {{make_contended_grant(floor)}});
   }
@@ -31,7 +35,8 @@ class FloorRelease : public GroupFixture {
 TEST_F(FloorRelease, NoticeRetainsAFloorThatWasReleasedForTheSameMap) {
   send_map(1, 1, {{make_contended_grant(floor, GrantOrigin::restore)}});
   run_until(get_epoch_start(1));
-  ASSERT_THAT(std::exchange(claims, {}), testing::ElementsAre(IsClaim(1, release)));
+  ASSERT_THAT(std::exchange(claims, {}),
+              testing::ElementsAre(IsClaim(0, replacement), IsClaim(1, release)));
   send_claim_reply(AccessNodeId{0}, {{user, ClaimOutcome::preempted, 0, 0}});
   run_until(get_epoch_start(1) + first_map_offset - 1ms);
   EXPECT_THAT(claims, Contains(IsClaim(1, minimum)));
@@ -40,13 +45,84 @@ TEST_F(FloorRelease, NoticeRetainsAFloorThatWasReleasedForTheSameMap) {
 TEST_F(FloorRelease, PendingChangeOfAWorkingFloorDoesNotKeepASecondOne) {
   Grant proposal = make_contended_grant(floor);
   proposal.floor.planned = make_floor(min_rate_bps, granted_cqi - 1);
+  claim_outcome = ClaimOutcome::granted;
   send_map(0, 2, {{proposal}});
   run_until(get_epoch_start(2));
   ASSERT_THAT(claims, testing::ElementsAre(IsClaim(0, minimum)));
+  claim_outcome = ClaimOutcome::guaranteed;
   send_map(0, 3);
   send_map(1, 3, {{make_contended_grant(floor, GrantOrigin::restore)}});
   run_until(get_epoch_start(3));
   EXPECT_THAT(claims, Contains(IsClaim(1, release)));
+}
+
+TEST_F(FloorRelease, SecondFloorStaysUntilTheFirstIsGuaranteed) {
+  claim_outcome = ClaimOutcome::held;
+  send_map(1, 1, {{make_contended_grant(floor, GrantOrigin::restore)}});
+  renew_links({0, 1}, 2, 2);
+  ASSERT_THAT(claims, testing::ElementsAre(IsClaim(0, replacement)));
+  claim_outcome = ClaimOutcome::guaranteed;
+  run_until(get_epoch_start(2));
+  EXPECT_THAT(claims, testing::ElementsAre(IsClaim(0, replacement), IsClaim(0, replacement),
+                                           IsClaim(1, release)));
+}
+
+TEST_F(FloorRelease, FloorWithANoticeStaysUntilAnotherIsGuaranteed) {
+  claim_outcome = ClaimOutcome::granted;
+  send_map(1, 1, {{make_contended_grant(floor, GrantOrigin::restore)}});
+  run_until(get_epoch_start(1));
+  send_claim_reply(AccessNodeId{0}, {{user, ClaimOutcome::preempted, 0, 0}});
+  send_claim_reply(AccessNodeId{1}, {{user, ClaimOutcome::preempted, 1, 0}});
+  rooms[2] = make_room(floor.unit_count);
+  run_until(get_epoch_start(1) + first_map_offset - 1ms);
+  ASSERT_THAT(claims, Contains(IsClaim(2, replacement)));
+  EXPECT_THAT(claims, Each(Not(AnyOf(IsClaim(0, release), IsClaim(1, release)))));
+}
+
+using HigherMinimum = GroupFixture;
+
+TEST_F(HigherMinimum, OldFloorStaysUntilItsSuccessorStarts) {
+  radio.beam_end_epoch = 0;
+  rooms[0] = make_room(0);
+  rooms[1] = make_room(units_per_beam);
+  admit_user({.min_rate_bps = min_rate_bps, .max_links = 1});
+  send_map(0, 1, {{make_contended_grant(make_floor(min_rate_bps, granted_cqi, 1))}});
+  const ServiceTerms terms{.min_rate_bps = 2 * min_rate_bps, .max_links = 1};
+  group.request_admission(user, terms);
+  renew_links({0}, 2, 12);
+  claims.clear();
+  send_answer({.user = user, .sequence = 2, .terms = terms});
+  renew_links({0}, 13, 15);
+  ASSERT_THAT(claims, Contains(IsClaim(1, replacement)));
+  EXPECT_THAT(claims, Not(Contains(IsClaim(0, release))));
+}
+
+using SingleLink = GroupFixture;
+
+TEST_F(SingleLink, NoticeDoesNotReleaseASuccessorThatAwaitsTheLinkSlot) {
+  const Floor floor = make_floor(min_rate_bps);
+  rooms.fill(make_room(0));
+  admit_user({.min_rate_bps = min_rate_bps, .max_links = 1});
+  send_map(0, 1, {{make_floor_grant(floor)}});
+  // The leader moves the floor to node 1.
+  send_map(0, 2);
+  send_map(1, 2, {{make_floor_grant(floor)}});
+  send_map(0, 3, {{make_floor_grant(floor, GrantOrigin::restore)}});
+  send_map(1, 3);
+  run_until(get_epoch_start(3));
+  ASSERT_THAT(std::exchange(claims, {}), Contains(IsClaim(0, release)));
+  rooms[2] = make_room(0, floor.unit_count);
+  send_claim_reply(AccessNodeId{1}, {{user, ClaimOutcome::preempted, 0, 2}});
+  run_until(get_epoch_start(3) + first_map_offset - 1ms);
+  EXPECT_THAT(claims, Not(Contains(IsClaim(1, release))));
+}
+
+TEST_F(SingleLink, FirstUnitDoesNotEvictARenewedFloorOfASuspectedNode) {
+  admit_user({.min_rate_bps = min_rate_bps, .max_links = 1});
+  send_map(0, 1, {.grants = {make_floor_grant(make_floor(min_rate_bps))}, .gateway_overdue = true});
+  send_map(1, 2,
+           {{make_floor_grant({0, granted_cqi, 1}, GrantOrigin::restore, FloorKind::first_unit)}});
+  EXPECT_EQ(group.get_links(user).at(0).node, AccessNodeId{0});
 }
 
 using PendingClaims = GroupFixture;

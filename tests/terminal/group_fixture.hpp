@@ -157,7 +157,7 @@ class GroupFixture : public testing::Test {
     wire::Message message;
     wire::ClaimReply& reply = *message.mutable_claim_reply();
     reply.set_request_us((context.now + 100us).count());
-    reply.set_epoch(get_epoch(context.now) + 1);
+    reply.set_epoch(get_last_mapped_epoch(context.now) + 1);
     for (const ClaimResult& result : results) append_row(*reply.mutable_results(), result);
     if (const std::optional<BeamRoom>& room = rooms[to_index(node)]) {
       for (const RegionId region : room->fenced_regions) reply.add_fenced_regions(to_index(region));

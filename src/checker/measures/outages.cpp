@@ -33,6 +33,8 @@ OutageCause find_expiry_cause(const UserTimeline& user, const GrantRecord& grant
     if (link.access_node != grant.access_node || link.end < grant.received ||
         link.end > get_epoch_start(epoch))
       continue;
+    // An earlier link to the same node did not carry `grant`.
+    if (link.end <= get_epoch_start(grant.start_epoch)) continue;
     if (link.end_reason == LinkEndReason::removed || link.end_reason == LinkEndReason::link_limit) {
       return OutageCause::grant_withdrawn;
     }

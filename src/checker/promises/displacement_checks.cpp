@@ -85,6 +85,9 @@ std::optional<Displacement> find_displacement(const UserTimeline& user, EpochSpa
       .has_notice = user.admission.suspended_times.overlaps_span(
           {get_epoch_start(epoch), get_epoch_start(epoch + 1)}),
       .is_in_fade = user.channel.get_path().get_segment(epoch).fade != Fade{}};
+  // A floor is preempted whole, and shrinks only after the acknowledgement of a lower minimum.
+  const std::uint32_t floor_rate_bps =
+      std::max(displacement.min_rate_bps, user.admission.terms.held_rates_bps.get_value(epoch));
   for (const GrantRecord* grant : same_grants.grants) {
     const GrantTotals previous = sum_grants(same_grants.grants, *grant);
     if (std::ranges::count(displacement.lost_beams, get_beam(*grant), &LostBeam::beam) > 0 ||
@@ -93,7 +96,7 @@ std::optional<Displacement> find_displacement(const UserTimeline& user, EpochSpa
     }
     displacement.lost_beams.push_back(
         {get_beam(*grant),
-         std::min(previous.unit_count, count_units_for_rate(*grant, user.get_min_rate_bps(epoch))),
+         std::min(previous.unit_count, count_units_for_rate(*grant, floor_rate_bps)),
          grant->version, grant->origin, find_grant_loss_cause(user, *grant, epoch),
          get_granted_unit_rate(*grant)});
   }

@@ -68,9 +68,13 @@ std::vector<HeldUnits> sum_ranges(const UserTimeline& user) {
     if (!is_shared_copy && !get_announced_epochs(user.context, grant).is_empty())
       grants.push_back(&grant);
   }
-  std::ranges::sort(grants, {}, [](const GrantRecord* grant) {
-    return std::tuple(get_beam(*grant), grant->start_epoch, grant->end_epoch);
-  });
+  const auto get_key = [](const GrantRecord* grant) {
+    return std::tuple(get_beam(*grant), grant->start_epoch, grant->end_epoch,
+                      grant->units.first_unit);
+  };
+  std::ranges::sort(grants, {}, get_key);
+  // A terminal records a version twice if it first discards it and then adopts it.
+  grants.erase(std::ranges::unique(grants, {}, get_key).begin(), grants.end());
   std::vector<HeldUnits> rows;
   for (const auto& [rate_epochs, rate_bps] : user.admission.terms.held_rates_bps.get_steps()) {
     for (const GrantRecord* grant : grants) {
