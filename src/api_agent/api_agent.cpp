@@ -35,6 +35,16 @@ void ApiAgent::handle_query(const wire::HostQuery& query, api_agent::AnswerHandl
   components_->reader.read_terminals(query, std::move(handler));
 }
 
+void ApiAgent::forward_specification_call(const std::string& call,
+                                          std::function<void(const std::string&)> handler) {
+  if (!components_->registry.has_leader()) return handler({});
+  wire::RegistryCall wrapper;
+  wrapper.set_specification(call);
+  components_->registry.start_call(
+      wrapper.SerializeAsString(),
+      [handler = std::move(handler)](const auto& reply) { handler(reply.value_or("")); });
+}
+
 void ApiAgent::handle_message(const Envelope& envelope, std::string_view payload) {
   components_->malformed_message_count +=
       !components_->endpoint.handle_message(envelope.source, payload);

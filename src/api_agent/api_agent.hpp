@@ -22,6 +22,10 @@ class ApiAgent : public Node {
 
   /// Calls `handler` once, possibly from this call. Concurrent queries have no order.
   void handle_query(const wire::HostQuery& query, std::function<void(wire::HostAnswer)> handler);
+  /// Sends a `SpecificationCall` to the registry's leader. `handler` gets an empty string if that
+  /// fails, possibly from this call.
+  void forward_specification_call(const std::string& call,
+                                  std::function<void(const std::string&)> handler);
 
   void handle_message(const Envelope& envelope, std::string_view payload) override;
   void handle_timer() override;

@@ -4,8 +4,8 @@
 #include "cli/operator_options.hpp"
 #include "deployment/deployment.hpp"
 #include "operations/change_check.hpp"
+#include "operations/network_update.hpp"
 #include "operations/shortfalls.hpp"
-#include "runtime/directories/cluster_directory.hpp"
 #include "runtime/service/element_catalog.hpp"
 #include "scenario/network_update.hpp"
 #include "scenario/utc_time.hpp"
@@ -83,10 +83,7 @@ Json check_update(const ApplyArguments& arguments, const operations::ClusterClie
   Scenario updated = scenario;
   const NetworkChanges changes = update_scenario(updated, network, update, now);
   const Network next = Deployment(std::move(updated)).network;
-  // The first machine has decided, and the others must follow it.
-  if ((next.satellites == network.satellites && next.cells == network.cells) ||
-      operations::is_behind_other_machine(client))
-    return Json::array();
+  if (next.satellites == network.satellites && next.cells == network.cells) return Json::array();
 
   const auto [minimums, unread_regions] = operations::read_minimums(client, network);
   for (const RegionId region : unread_regions) {
@@ -155,32 +152,24 @@ void run_apply(const ApplyArguments& arguments) {
   }
   operations::ClusterClient client = arguments.make_client();
   client.lock_operations();
-  client.await_rollout();
-  const runtime::ClusterDirectory directory(arguments.state_directory);
+  operations::wait_for_current_network(client);
   Scenario scenario = client.read_scenario();
-  const Network network = client.read_network();
-  const Json losses = check_update(arguments, client, scenario, network);
-  // The check can take seconds, so the default epoch is chosen again.
-  const Time now = client.get_time();
+  const Network network = Deployment(scenario).network;
+  Time now = client.get_time();
   update.first_epoch = choose_epoch(arguments, scenario.run.start, now);
-  const NetworkChanges changes = update_scenario(scenario, network, update, now);
-  const std::string element_files = runtime::encode_element_files(changes.element_files);
-  const bool changes_network = scenario.revision != network.revision;
-  // Other machines keep the epoch, so no failed write may prevent the update of this one. Its
-  // launcher then records the files.
-  const bool has_deadline = scenario.hosts.size() > 1;
-  if (!has_deadline) runtime::extend_element_catalog(directory, element_files);
-  if (changes_network) {
-    fmt::print(stderr, "reloading the network in all nodes\n");
-    client.update_network(scenario, update.first_epoch, element_files);
+  std::optional<NetworkChanges> changes = find_repetition(scenario, network, update, now);
+  const Json losses = changes ? Json::array() : check_update(arguments, client, scenario, network);
+  if (!changes) {
+    // The check can take seconds, so the default epoch is chosen again.
+    now = client.get_time();
+    update.first_epoch = choose_epoch(arguments, scenario.run.start, now);
+    changes = update_scenario(scenario, network, update, now);
   }
-  if (const std::string error = client.query_write_error(); !error.empty()) {
-    throw std::runtime_error(fmt::format(
-        "the change is in force but not completely stored; free disk space before `down`{}: {}",
-        changes_network ? "" : ", and repeat this command", error));
-  }
-  if (has_deadline) runtime::extend_element_catalog(directory, element_files);
-  print_changes(arguments, update.first_epoch, changes, losses);
+  operations::update_network(
+      client, scenario,
+      scenario.revision != network.revision ? std::optional(update.first_epoch) : std::nullopt,
+      runtime::encode_element_files(changes->element_files));
+  print_changes(arguments, update.first_epoch, *changes, losses);
 }
 
 }  // namespace
@@ -223,6 +212,7 @@ void add_apply_command(CLI::App& app) {
       ->excludes(epoch);
   command.add_flag("--force", arguments->is_forced,
                    "Proceed even if admitted minimums stop fitting or lose their protection");
+  add_timeout_option(command, *arguments);
   command.footer("Example:\n  skylease apply --state state --elements oneweb.tle --epoch 36000");
   command.callback([arguments] { run_apply(*arguments); });
 }

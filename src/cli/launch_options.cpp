@@ -14,9 +14,9 @@ namespace {
 CLI::Option* add_host_options(CLI::App& command, runtime::HostOptions& options) {
   CLI::Option* host =
       command.add_option("--host", options.name, "Run only the nodes of this [[hosts]] entry");
-  host->needs(add_time_option(command, "--start-time", options.start_time,
-                              "Wall-clock instant of time 0, the same on all hosts")
-                  ->needs(host));
+  add_time_option(command, "--start-time", options.start_time,
+                  "Wall-clock instant of time 0, the same on all hosts. Optional for up")
+      ->needs(host);
   host->needs(command
                   .add_option("--key-file", options.key_file,
                               "At least 32 random bytes with mode 0600, the same on all hosts")

@@ -12,16 +12,13 @@
 #include "operations/status.hpp"
 #include "runtime/directories/state_directory.hpp"
 #include "runtime/launcher/progress_printer.hpp"
-#include "runtime/service/element_catalog.hpp"
-#include "runtime/service/layout_exchange.hpp"
-#include "runtime/service/lost_layout.hpp"
-#include "runtime/service/network_transfer.hpp"
+#include "runtime/service/first_contact.hpp"
 #include "runtime/service/pending_start.hpp"
-#include "runtime/service/restored_logs.hpp"
+#include "runtime/service/startup_exchange.hpp"
+#include "runtime/service/stored_parts.hpp"
 #include "runtime/system/daemon.hpp"
 #include "runtime/system/file_owner.hpp"
 #include "scenario/customers.hpp"
-#include "scenario/host_placement.hpp"
 
 namespace skylease {
 namespace {
@@ -37,6 +34,9 @@ struct UpArguments : OperatorOptions {
   std::filesystem::path compared_scenario_path;
   std::string join_address;
   std::string join_zone;
+  std::vector<Role> join_roles;
+  std::string peer_address;
+  specification::Parts newest_parts;  ///< After a `DivergedCacheError`.
 };
 
 void print_status(const OperatorOptions& options, const operations::ClusterState& cluster) {
@@ -54,42 +54,6 @@ void add_customer_hosts(const runtime::StateDirectory& state,
   if (get_customer_host_count(scenario) != stored_count) state.store_scenario(scenario);
 }
 
-void adopt_element_catalog(const runtime::ClusterDirectory& directory, std::string_view text) try {
-  runtime::extend_element_catalog(directory, text);
-} catch (const InputError& error) {
-  runtime::print_line(fmt::format("warning: {}", error.what()));  // The local catalogue is damaged.
-}
-
-void update_from_other_hosts(const runtime::LaunchOptions& options,
-                             const std::optional<HostSpec>& joining_host, Scenario& scenario) {
-  Scenario updated = options.state->read_scenario();
-  const std::string element_catalog = runtime::fetch_layout_changes(options, joining_host, updated);
-  if (updated.revision == scenario.revision && updated.changes == scenario.changes &&
-      get_customer_host_count(updated) == get_customer_host_count(scenario))
-    return;
-  const runtime::ClusterDirectory directory(options.output_directory);
-  runtime::discard_lost_changes(*options.state, directory, updated.changes, scenario);
-  try {
-    const Deployment next(updated);
-    std::vector<NodeAddress> nodes = next.nodes;
-    std::erase_if(nodes, [&](NodeAddress node) {
-      return next.get_host_index(node) != find_named_host(updated, options.host->name);
-    });
-    runtime::create_restored_logs(*options.state, directory, Deployment(scenario).network,
-                                  next.network, nodes);
-    if (!element_catalog.empty()) adopt_element_catalog(directory, element_catalog);
-    options.state->store_scenario(updated);
-  } catch (const std::runtime_error& error) {
-    if (!find_named_host(scenario, options.host->name) || options.state->has_scenario_difference())
-      throw;
-    // The launcher learns the changes again, and retries.
-    return runtime::print_line(
-        fmt::format("warning: cannot store the other hosts' changes: {}", error.what()));
-  }
-  runtime::copy_changeable_parts(updated, scenario);
-  scenario.populations = std::move(updated.populations);
-}
-
 void launch_from_state(const UpArguments& arguments, runtime::StateDirectory& state,
                        const std::function<void()>& start_handler) {
   try {
@@ -100,12 +64,19 @@ void launch_from_state(const UpArguments& arguments, runtime::StateDirectory& st
   }
   Scenario scenario = state.read_scenario();
   LaunchArguments launch = arguments.launch;
-  launch.options.output_directory = arguments.state_directory;
   launch.options.state = &state;
+  runtime::adopt_parts(arguments.newest_parts, launch.options, scenario);
+  // A start that is refused must not have joined the cluster.
   if (state.has_scenario_difference()) {
-    // A start that is refused must not have joined the cluster.
-    update_from_other_hosts(launch.options, /*joining_host=*/std::nullopt, scenario);
-    state.check_scenario_file(arguments.scenario_path);
+    const bool has_answer = runtime::update_from_other_hosts(launch.options, scenario);
+    try {
+      state.check_scenario_file(arguments.scenario_path);
+    } catch (const InputError& error) {
+      if (has_answer) throw;
+      runtime::print_line(
+          fmt::format("warning: no other host answers, and a missed `apply` can explain this: {}",
+                      error.what()));
+    }
   }
   add_customer_hosts(state, launch.customer_host_count, scenario);
   if (!state.is_first_start(launch.options.host)) {
@@ -113,12 +84,15 @@ void launch_from_state(const UpArguments& arguments, runtime::StateDirectory& st
                                     arguments.state_directory.string()));
     remove_faults(scenario);
   }
-  std::optional<HostSpec> joining_host;
-  if (!arguments.join_address.empty())
-    joining_host = {launch.host.name, arguments.join_address, {}, arguments.join_zone};
-  if (joining_host) api::check_api_options(arguments.state_directory, launch.api);
-  if (launch.options.host && (joining_host || !state.is_first_start(launch.options.host)))
-    update_from_other_hosts(launch.options, joining_host, scenario);
+  if (!arguments.join_address.empty()) {
+    api::check_api_options(arguments.state_directory, launch.api);
+    runtime::join_cluster(
+        launch.options,
+        {launch.host.name, arguments.join_address, arguments.join_roles, arguments.join_zone},
+        scenario);
+  } else if (launch.options.host && !state.is_first_start(launch.options.host)) {
+    runtime::update_from_other_hosts(launch.options, scenario);
+  }
   launch.options.start_handler = [&](const auto& /*control*/) { start_handler(); };
   launch.launch_cluster(Deployment(std::move(scenario)));
 }
@@ -149,7 +123,31 @@ void open_and_launch(const UpArguments& arguments, const std::function<void()>& 
   }
 }
 
-/// Repeats the start while the disk is full, and after the launcher has found lost layout changes.
+/// A directory that holds no cluster yet has no logs.
+std::filesystem::path get_wait_log_path(const runtime::ClusterDirectory& directory) {
+  const std::filesystem::path path = directory.get_launcher_log_path();
+  return std::filesystem::exists(path.parent_path()) ? path : directory.get_root() / "start.log";
+}
+
+/// Sets the start time of a machine that was given none.
+void find_cluster(UpArguments& arguments,
+                  const std::function<void(const std::string&)>& wait_handler) {
+  runtime::LaunchOptions& options = arguments.launch.options;
+  if (!options.host) return;
+  const bool has_start_time = options.host->start_time != UtcTime();
+  const std::filesystem::path state_path = runtime::get_state_path(arguments.state_directory);
+  if (std::error_code error; std::filesystem::exists(state_path, error)) {
+    if (!has_start_time)
+      options.host->start_time = UtcTime(Duration(runtime::read_state(state_path).start_time_us()));
+  } else if (!has_start_time || !arguments.peer_address.empty()) {
+    const UtcTime start_time =
+        runtime::make_first_contact(options, {arguments.scenario_path, arguments.peer_address,
+                                              !arguments.join_address.empty(), wait_handler});
+    if (!has_start_time) options.host->start_time = start_time;
+  }
+}
+
+/// Repeats the start while the disk is full, and after the launcher has found lost changes.
 void run_launcher(UpArguments arguments) {
   const runtime::ClusterDirectory directory(arguments.state_directory);
   if (std::error_code error;
@@ -157,40 +155,46 @@ void run_launcher(UpArguments arguments) {
       std::filesystem::exists(runtime::get_state_path(arguments.state_directory), error)) {
     arguments.compared_scenario_path = std::exchange(arguments.scenario_path, {});
   }
+  arguments.launch.options.output_directory = arguments.state_directory;
   runtime::FileDescriptor pending_lock;
   const auto detach = [&] {
     if (!arguments.stays_in_foreground) runtime::detach_daemon(directory.get_launcher_log_path());
   };
+  const auto begin_wait = [&](const std::string& text) {
+    runtime::print_line(text);
+    if (pending_lock.get() < 0) pending_lock = runtime::lock_pending_start(directory.get_root());
+    if (!arguments.stays_in_foreground) runtime::detach_daemon(get_wait_log_path(directory));
+  };
   while (true) {
     bool has_started = false;
     try {
+      find_cluster(arguments, begin_wait);
       return open_and_launch(arguments, [&] {
         has_started = true;
         pending_lock = {};
         detach();
       });
-    } catch (const runtime::LostLayoutError& error) {
+    } catch (const runtime::DivergedCacheError& error) {
+      arguments.newest_parts = error.parts;
       runtime::print_line(fmt::format("restarting: {}", error.what()));
       arguments.scenario_path.clear();  // The input files can have changed since `up`.
     } catch (const std::runtime_error& error) {
       if (has_started || !runtime::is_disk_full_error(error)) throw;
-      if (pending_lock.get() < 0) {
-        pending_lock = runtime::lock_pending_start(directory.get_root());
-        runtime::print_line(fmt::format("waiting for disk space: {}", error.what()));
-        detach();
-      }
+      if (pending_lock.get() < 0)
+        begin_wait(fmt::format("waiting for disk space: {}", error.what()));
       std::this_thread::sleep_for(start_retry_interval);
     }
   }
 }
 
-/// Sends `signal`, unless it is 0, to an `up` that waits for disk space, until that wait has ended.
+/// Sends `signal`, unless it is 0, to an `up` that has not started its nodes, until that wait has
+/// ended.
 void wait_for_pending_start(const operations::ClusterClient& client, int signal) {
   client.wait_for([&]() -> std::optional<std::string> {
     const std::optional<pid_t> pid = runtime::find_pending_start(client.get_directory());
     if (!pid) return std::nullopt;
     if (*pid > 0) ::kill(*pid, signal);
-    return "the launcher waits for disk space";
+    return "the launcher waits for disk space or for other hosts";
   });
 }
 
@@ -206,7 +210,12 @@ ExitStatus run_up(const UpArguments& arguments) {
     const operations::ClusterClient client = arguments.make_client();
     operations::ClusterState cluster;
     wait_for_pending_start(client, 0);
-    if (!arguments.join_address.empty()) wait_for_layout(client);
+    if (!runtime::is_launcher_running(arguments.state_directory)) {
+      throw std::runtime_error(
+          fmt::format("the launcher has exited; see start.log or logs/launcher.log in {}",
+                      arguments.state_directory.string()));
+    }
+    if (!arguments.join_address.empty()) wait_for_layout(client, /*needs_registry=*/false);
     client.wait_for([&] { return find_service_blocker(cluster = client.query_cluster()); });
     print_status(arguments, cluster);
   }
@@ -241,11 +250,29 @@ void add_up_command(CLI::App& app, ExitStatus& exit_status) {
   add_launch_options(command, arguments->launch);
   command
       .add_option("--join", arguments->join_address,
-                  "Add this machine, which has this address, to a running cluster for controllers")
+                  "Add this machine, which has this address, to a running cluster")
       ->type_name("ADDRESS")
       ->needs("--host");
   command.add_option("--zone", arguments->join_zone, "The zone of the joining machine")
       ->needs("--join");
+  const std::map<std::string, Role> roles = {{"controller", Role::controller},
+                                             {"access-node", Role::access_node},
+                                             {"gateway", Role::gateway},
+                                             {"terminal-host", Role::terminal_host}};
+  command
+      .add_option("--roles", arguments->join_roles,
+                  "What the joining machine runs: controller (the default), and those of "
+                  "access-node, gateway and terminal-host that are added later")
+      ->delimiter(',')
+      ->transform(CLI::CheckedTransformer(roles).description(""))
+      ->type_name("ROLE")
+      ->needs("--join");
+  command
+      .add_option(
+          "--peer", arguments->peer_address,
+          "A running machine, from which an empty directory gets the scenario and start time")
+      ->type_name("ADDRESS")
+      ->needs("--host");
   command.footer("Example:\n  skylease up scenarios/demo.toml --state state");
   command.callback([arguments, &exit_status] { exit_status = run_up(*arguments); });
 }

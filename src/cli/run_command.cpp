@@ -104,6 +104,7 @@ void add_run_command(CLI::App& app, ExitStatus& exit_status) {
   command->add_flag("--prepare-only", arguments->prepare_only,
                     "Write the files for the node commands and start nothing");
   add_launch_options(*command, arguments->launch);
+  command->get_option("--host")->needs("--start-time");
   command
       ->add_flag("--collect", arguments->launch.host.collects_history,
                  "On all hosts: send the results to the first host, which checks them")

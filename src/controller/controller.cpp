@@ -6,6 +6,7 @@
 #include "controller/gateway_monitor.hpp"
 #include "controller/layout_service.hpp"
 #include "controller/leadership.hpp"
+#include "controller/log_entry.hpp"
 #include "controller/overdue_responder.hpp"
 #include "controller/peer_router.hpp"
 #include "controller/succession.hpp"
@@ -184,7 +185,7 @@ class Controller final : public Node, private raft::Host {
 
   void apply_entry(std::string_view batch) override {
     if (!is_leadership_current()) leadership_.reset();
-    batch = layout_.apply_changes(batch);
+    batch = parse_log_entry(batch).ledger_batch;
     if (batch.empty()) return;
     terminal_copies_.apply_batch(batch);
     const std::vector<LedgerEntry> entries = decode_ledger_batch(batch);
@@ -205,7 +206,7 @@ class Controller final : public Node, private raft::Host {
   }
 
   std::string save_snapshot() override {
-    return layout_.prepend_changes(terminal_copies_.append_copies(ledger_.finish_snapshot()));
+    return terminal_copies_.append_copies(ledger_.finish_snapshot());
   }
 
   void load_snapshot(std::string_view snapshot) override {

@@ -15,15 +15,10 @@ std::vector<LedgerEntry> LogEntry::decode_ledger_entries() const {
 }
 
 LogEntry parse_log_entry(std::string_view bytes) {
-  if (!bytes.starts_with(change_list_marker)) return {{}, bytes};
-  const auto list = storage::RecordReader(bytes.substr(1)).parse_record<wire::ChangeList>().value();
-  return {list, bytes.substr(1 + storage::record_header_bytes + list.ByteSizeLong())};
-}
-
-std::string encode_change_list(const wire::ChangeList& list) {
-  std::string bytes(1, change_list_marker);
-  storage::append_record(bytes, list.SerializeAsString());
-  return bytes;
+  if (!bytes.starts_with(change_list_marker)) return {bytes};
+  storage::RecordReader reader(bytes.substr(1));
+  reader.read_record().value();
+  return {reader.get_remainder()};
 }
 
 }  // namespace skylease::controller

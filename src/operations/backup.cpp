@@ -212,15 +212,10 @@ BackupSummary restore_backup(const fs::path& backup_directory, const fs::path& s
   const fs::path source = find_source(backup_directory, manifest, target);
   const bool has_empty_disks = target.kind != RestoreTarget::Kind::stored_host;
   wire::ServiceState state = runtime::read_state(backup_directory / source / state_name);
-  // A program before version 3 would ignore `is_restored`. A replaced machine gets no upgrade,
-  // because the registry can exist already, and its replicas there have then lost their logs.
-  state.set_version(has_empty_disks ? runtime::state_version : std::max(state.version(), 3U));
-  state.set_is_restored(!has_empty_disks);
-  if (has_empty_disks) {
-    state.set_host_name(target.host_name.value());
-    state.clear_drained_node_keys();
-    state.clear_min_term();  // The logs of this machine are lost, and not restored.
-  }
+  // A program before version 3 would ignore `is_restored`.
+  state.set_version(std::max(state.version(), 3U));
+  state.set_is_restored(true);
+  if (has_empty_disks) runtime::reassign_state(target.host_name.value(), state);
   create_empty_directory("--state", state_directory);
   for (const char* name : {"data", "logs"}) fs::create_directory(state_directory / name);
   fs::create_directory(history::get_segments_path(state_directory));

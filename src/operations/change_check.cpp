@@ -68,9 +68,4 @@ ClusterMinimums read_minimums(const ClusterClient& client, const Network& networ
   return result;
 }
 
-bool is_behind_other_machine(const ClusterClient& client) {
-  return runtime::send_operator_request(client.get_directory(),
-                                        {{"command", "find_newer_network"}});
-}
-
 }  // namespace skylease::operations

@@ -14,7 +14,4 @@ struct ClusterMinimums {
 /// Reads the ledgers of all regions from their leaders.
 ClusterMinimums read_minimums(const ClusterClient& client, const Network& network);
 
-/// True if another machine already has a newer network than that of `client`.
-bool is_behind_other_machine(const ClusterClient& client);
-
 }  // namespace skylease::operations

@@ -146,14 +146,7 @@ Scenario ClusterClient::read_scenario() const {
       send_operator_request(directory_, {{"command", "describe_scenario"}}).get<std::string>());
 }
 
-Network ClusterClient::read_network() const {
-  return query_write_error().empty() ? runtime::ClusterDirectory(directory_).read_network()
-                                     : Deployment(read_scenario()).network;
-}
-
-std::string ClusterClient::query_write_error() const {
-  return describe_cluster(directory_, {{"keys", json::array()}}).write_error;
-}
+Network ClusterClient::read_network() const { return Deployment(read_scenario()).network; }
 
 void ClusterClient::set_draining(std::span<const NodeState> nodes, bool is_draining) const {
   send_operator_request(
@@ -192,29 +185,13 @@ void ClusterClient::retire_replicas(std::span<const NodeState> replicas) const {
   send_operator_request(directory_, {{"command", "retire"}, {"keys", list_keys(replicas)}});
 }
 
-void ClusterClient::await_rollout() const try {
-  send_operator_request(directory_, {{"command", "await_rollout"}});
-} catch (const InputError&) {
-  throw;
-} catch (const std::runtime_error& error) {
-  throw std::runtime_error(fmt::format("this command has no effect: {}", error.what()));
-}
-
-void ClusterClient::update_network(const Scenario& scenario, Epoch first_epoch,
-                                   const std::string& element_files) const {
-  send_operator_request(directory_, {{"command", "update_network"},
-                                     {"epoch", first_epoch},
-                                     {"element_files", element_files},
-                                     {"scenario", serialize_scenario(scenario)}});
-}
-
 std::vector<std::string> ClusterClient::rotate_keys() const {
   send_operator_request(directory_, {{"command", "rotate_keys"}});
   ClusterState cluster;
   wait_for([&]() -> std::optional<std::string> {
     cluster = describe_cluster(directory_, {{"keys", json::array()}});
     if (cluster.is_rotating_keys && cluster.hosts_without_new_key.empty())
-      return "the nodes are changing keys";
+      return "the nodes are changing keys, which needs the registry and all machines";
     return std::nullopt;
   });
   return cluster.hosts_without_new_key;

@@ -90,7 +90,6 @@ class ClusterClient {
   // These return what is in force, even if the launcher could not write it.
   Scenario read_scenario() const;
   Network read_network() const;
-  std::string query_write_error() const;
 
   void set_draining(std::span<const NodeState> nodes, bool is_draining) const;
   /// Kills the nodes if they run, and starts them. Calls `check_preconditions` shortly before, and
@@ -105,17 +104,12 @@ class ClusterClient {
                       const std::vector<std::size_t>& members) const;
   /// Stops the replicas, and sets their disks aside.
   void retire_replicas(std::span<const NodeState> replicas) const;
-  /// `element_files` is a result of `runtime::encode_element_files`.
-  void update_network(const Scenario& scenario, Epoch first_epoch,
-                      const std::string& element_files) const;
   /// Returns once the rotation is complete, or with the hosts on which it must still be started.
   std::vector<std::string> rotate_keys() const;
   /// Returns the path of the token's file.
   std::string rotate_token(bool is_read_only, Duration grace_period) const;
   /// Returns once the launcher has exited.
   void stop_cluster() const;
-  /// Returns once every stored change is in force, and throws if an attempt at that fails.
-  void await_rollout() const;
 
   /// Calls `find_blocker` until it returns nothing, and prints its result every few seconds. At
   /// the timeout, throws `std::runtime_error` with the last result.

@@ -16,12 +16,13 @@ json change_layout(const ClusterClient& client, const LayoutChange& change) {
       proposal = send_operator_request(
           client.get_directory(),
           {{"command", "prepare_layout_change"}, {"change", serialize_layout_change(change)}});
+      if (proposal.contains("blocker")) return std::exchange(proposal, {})["blocker"];
       proposal["command"] = "propose_layout_change";
     }
     const json state = send_operator_request(client.get_directory(), proposal);
     if (state == "applied") return std::nullopt;
     if (state == "overtaken") proposal = nullptr;
-    return "region 0 has not committed the change, or the launcher has not stored it; "
+    return "the registry has not committed the change, or the launcher has not applied it; "
            "a committed change continues after this command";
   });
   for (const json& warning : proposal.at("warnings"))
@@ -30,10 +31,11 @@ json change_layout(const ClusterClient& client, const LayoutChange& change) {
   return proposal.at("added_replicas");
 }
 
-void wait_for_layout(const ClusterClient& client) {
+void wait_for_layout(const ClusterClient& client, bool needs_registry) {
   client.wait_for([&] {
-    const std::string text =
-        send_operator_request(client.get_directory(), {{"command", "describe_unfinished_change"}});
+    const std::string text = send_operator_request(
+        client.get_directory(),
+        {{"command", "describe_unfinished_change"}, {"needs_registry", needs_registry}});
     return text.empty() ? std::nullopt
                         : std::optional(text + " (the change continues after this command)");
   });

@@ -11,6 +11,7 @@ namespace skylease::operations {
 /// and `host` of each added replica.
 nlohmann::json change_layout(const ClusterClient& client, const LayoutChange& change);
 
-void wait_for_layout(const ClusterClient& client);
+/// Without `needs_registry`, it also returns while the registry is silent.
+void wait_for_layout(const ClusterClient& client, bool needs_registry = true);
 
 }  // namespace skylease::operations

@@ -1,2 +1,3 @@
 skylease_add_library(registry
-  skylease_customer skylease_forecast skylease_membership skylease_raft skylease_rpc)
+  skylease_customer skylease_forecast skylease_membership skylease_raft skylease_rpc
+  skylease_specification)

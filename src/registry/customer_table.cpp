@@ -95,6 +95,7 @@ Outcome CustomerTable::apply_operation(const wire::RegistryOperation& operation,
       is_new_cluster_ = true;
       break;
     case wire::RegistryOperation::kCharges:
+    case wire::RegistryOperation::kSpecification:
       break;
     case wire::RegistryOperation::BODY_NOT_SET:
       throw std::runtime_error("the registry's log has an operation of a later program version");

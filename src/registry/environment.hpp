@@ -7,6 +7,10 @@
 #include "registry/unacknowledged_changes.hpp"
 #include "rpc/endpoint.hpp"
 
+namespace skylease::specification {
+class Table;
+}
+
 namespace skylease::registry {
 
 struct Environment {
@@ -19,6 +23,8 @@ struct Environment {
   const ChargeTable& charges;
   Tunables tunables;
   Time run_end;
+  const specification::Table& specification;
+  std::uint64_t loaded_layout_version = 0;  ///< Of `network`, as far as the launcher has said.
 
   Time get_time() const { return context.get_time(); }
   std::optional<wire::Customer> find_row(UserId user) const {

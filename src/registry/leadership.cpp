@@ -20,6 +20,8 @@ Leadership::Leadership(const Environment& environment, bool is_first_start)
 }
 
 bool Leadership::handle_call(const rpc::Ticket& ticket, const wire::RegistryCall& call) {
+  if (ticket.caller.role == Role::api_agent && call.has_specification())
+    return specification_.handle_call(ticket, call.specification());
   if (ticket.caller.role == Role::api_agent)
     return call.has_query() && queries_.handle_query(ticket, call.query());
   if (ticket.caller.role != Role::terminal_host) return false;
@@ -41,6 +43,7 @@ void Leadership::handle_timer() {
   last_timer_ = environment_.get_time();
   regions_.handle_timer();
   if (is_serving()) {
+    specification_.handle_timer();
     feed_.update_hosts();
     importer_.handle_timer();
     auditor_.handle_timer();

@@ -3,6 +3,7 @@
 #include "registry/hold_service.hpp"
 #include "registry/ledger_auditor.hpp"
 #include "registry/query_service.hpp"
+#include "registry/specification_service.hpp"
 
 namespace skylease::registry {
 
@@ -31,6 +32,7 @@ class Leadership {
   const Environment& environment_;
   Term term_ = environment_.replica.get_term();
   ProposalQueue proposals_{environment_};
+  SpecificationService specification_{environment_, proposals_};
   RegionClients regions_{environment_};
   Importer importer_{environment_, proposals_, regions_};
   HostFeed feed_{environment_, proposals_, importer_};

@@ -27,9 +27,10 @@ RegistryNode::RegistryNode(const Network& network, NodeOptions options, NodeCont
                 .is_group_unused = options.is_group_unused},
                std::exchange(options.disk, {}), *this, context.get_time()),
       endpoint_(context, options.address, std::bind_front(&RegistryNode::handle_call, this)),
-      environment_{network_,  context_,         replica_,
-                   endpoint_, table_,           unacknowledged_changes_,
-                   charges_,  options.tunables, options.run_end} {}
+      environment_{network_,      context_,         replica_,
+                   endpoint_,     table_,           unacknowledged_changes_,
+                   charges_,      options.tunables, options.run_end,
+                   specification_} {}
 
 CustomerTable RegistryNode::make_table() {
   return {network_, std::bind_front(&RegistryNode::handle_row, this)};
@@ -93,6 +94,7 @@ void RegistryNode::set_draining(bool is_draining) {
 }
 
 wire::LayoutAnswer RegistryNode::answer_layout_query(const wire::LayoutQuery& query) {
+  if (query.loaded_version() > 0) environment_.loaded_layout_version = query.loaded_version();
   wire::LayoutAnswer answer = replacer_.answer_query(query);
   answer.set_is_ready_leader(replica_.is_ready());
   return answer;
@@ -125,7 +127,10 @@ void RegistryNode::finish_event() {
 
 void RegistryNode::send_to_member(std::size_t member_index, std::string_view payload) {
   const std::vector<ControllerId>& replicas = network_.get_registry_layout().replicas;
-  if (member_index >= replicas.size() || network_.get_controller(replicas[member_index]).is_removed)
+  // A recovered group needs a member that the layout has removed, until it has repeated the move.
+  const bool is_needed = replica_.is_voting() && replica_.get_membership().contains(member_index);
+  if (member_index >= replicas.size() ||
+      (network_.get_controller(replicas[member_index]).is_removed && !is_needed))
     return;
   context_.send_message({address_, {Role::registry, static_cast<std::uint32_t>(member_index)}},
                         payload);
@@ -135,6 +140,8 @@ void RegistryNode::apply_entry(std::string_view entry) {
   end_outdated_leadership();
   table_.apply_entry(entry, [this](const wire::RegistryOperation& operation, Outcome outcome) {
     if (operation.has_charges()) charges_.apply_changes(operation.charges());
+    if (operation.has_specification())
+      specification_.apply_operation(operation.specification(), table_.get_cursor().term());
     if (leadership_) leadership_->handle_outcome(outcome);
   });
 }
@@ -145,14 +152,22 @@ void RegistryNode::handle_row(const wire::Customer& row) {
   if (leadership_) leadership_->handle_row(row);
 }
 
+std::string RegistryNode::save_snapshot() {
+  wire::RegistrySnapshot tables;
+  tables.set_specification(specification_.save_snapshot());
+  return table_.finish_snapshot() + charges_.finish_snapshot() + tables.SerializeAsString();
+}
+
 void RegistryNode::load_snapshot(std::string_view snapshot) {
   end_outdated_leadership();
   table_ = make_table();
   unacknowledged_changes_ = {};
+  specification_ = {};
   charges_ = {};
   if (snapshot.empty()) return;
   const wire::RegistrySnapshot tables = table_.load_snapshot(snapshot);
   for (const wire::ChargeChanges& changes : tables.charges()) charges_.apply_changes(changes);
+  specification_.load_snapshot(tables.specification());
   for (const std::uint32_t first_user : std::views::keys(table_.get_ranges())) {
     unacknowledged_changes_.add_changes(network_.get_terminal_host(to_id<UserId>(first_user)), 1,
                                         table_.get_cursor().revision(), context_.get_time());

@@ -7,8 +7,8 @@
 
 namespace skylease::registry {
 
-/// One replica of the registry, the Raft group that owns the customers. Its node index is its
-/// member index. See docs/registry.md.
+/// One replica of the registry, the Raft group that owns the customers and the specification. Its
+/// node index is its member index. See docs/registry.md.
 class RegistryNode final : public Node, private raft::Host {
  public:
   /// `network` and `context` must outlive the node.
@@ -41,9 +41,7 @@ class RegistryNode final : public Node, private raft::Host {
   bool prepare_snapshot() override {
     return charges_.continue_snapshot() && table_.continue_snapshot();
   }
-  std::string save_snapshot() override {
-    return table_.finish_snapshot() + charges_.finish_snapshot();
-  }
+  std::string save_snapshot() override;
   void load_snapshot(std::string_view snapshot) override;
 
   CustomerTable make_table();
@@ -61,6 +59,7 @@ class RegistryNode final : public Node, private raft::Host {
   UnacknowledgedChanges unacknowledged_changes_;
   CustomerTable table_ = make_table();
   ChargeTable charges_;
+  specification::Table specification_;
   raft::Replica replica_;
   MemberReplacer replacer_{network_, RegionId{}, address_, replica_};
   Time next_maintenance_time_ = context_.get_time();

@@ -8,6 +8,31 @@
 
 namespace skylease {
 
+namespace {
+
+bool takes_node(const HostSpec& host, std::span<const LayoutChange> changes, const Network& network,
+                NodeAddress node) {
+  if (!host.roles.empty()) return std::ranges::count(host.roles, node.role) > 0;
+  bool is_taken = false;
+  for (const LayoutChange& change : changes) {
+    const bool precedes_node = node.role == Role::terminal_host
+                                   ? change.terminal_host_count <= node.index
+                                   : change.network_revision < get_node_revision(network, node);
+    if (precedes_node && change.action != LayoutAction::move && change.host == host.name)
+      is_taken = std::ranges::count(change.roles, node.role) > 0;
+  }
+  return is_taken;
+}
+
+}  // namespace
+
+bool has_role(const HostSpec& host, std::span<const LayoutChange> changes, Role role) {
+  return std::ranges::count(host.roles, role) > 0 ||
+         std::ranges::any_of(changes, [&](const LayoutChange& change) {
+           return change.host == host.name && std::ranges::count(change.roles, role) > 0;
+         });
+}
+
 std::vector<std::size_t> list_zone_hosts(const Scenario& scenario, const Network& network,
                                          std::optional<ZoneId> zone,
                                          const std::function<bool(const HostSpec&)>& is_eligible) {
@@ -37,7 +62,7 @@ std::size_t find_node_host(const Scenario& scenario, const Network& network, Nod
   if (address.role == Role::gateway) zone = network.gateways[address.index].zone;
   const std::vector<std::size_t> hosts = list_zone_hosts(
       scenario, network, zone,
-      [&](const HostSpec& host) { return std::ranges::count(host.roles, address.role) > 0; });
+      [&](const HostSpec& host) { return takes_node(host, scenario.changes, network, address); });
   if (hosts.empty()) {
     throw InputError(fmt::format("{}: no [[hosts]] entry has the role and zone of {}",
                                  scenario.name, get_node_name(network, address)));
@@ -67,8 +92,9 @@ std::vector<std::string> list_colocation_risks(const Scenario& scenario, const N
 }
 
 bool is_retired(const HostSpec& host, std::span<const LayoutChange> changes) {
-  return !accepts_replicas(host, changes) &&
-         std::ranges::count(changes, host.name, &LayoutChange::host) > 0;
+  const auto last =
+      std::ranges::find(changes.rbegin(), changes.rend(), host.name, &LayoutChange::host);
+  return last != changes.rend() && last->action == LayoutAction::retire_host;
 }
 
 std::optional<std::size_t> find_named_host(const Scenario& scenario, std::string_view name) {

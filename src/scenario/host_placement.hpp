@@ -7,6 +7,9 @@
 
 namespace skylease {
 
+/// Whether `host` has had `role` from the start, or has ever joined with it.
+bool has_role(const HostSpec& host, std::span<const LayoutChange> changes, Role role);
+
 /// Returns the hosts of `zone` that are eligible or, if there are none, those without a zone.
 std::vector<std::size_t> list_zone_hosts(const Scenario& scenario, const Network& network,
                                          std::optional<ZoneId> zone,

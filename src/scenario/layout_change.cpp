@@ -20,6 +20,10 @@ template <typename... Arguments>
   throw InputError(fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
+bool includes_controllers(const std::vector<Role>& roles) {
+  return roles.empty() || std::ranges::count(roles, Role::controller) > 0;
+}
+
 class LayoutEditor {
  public:
   LayoutEditor(const Scenario& scenario, std::size_t change_index, Network& network)
@@ -147,7 +151,10 @@ class LayoutEditor {
   }
 
   void retire_host() {
-    const std::size_t host = find_controller_host();
+    const std::optional<std::size_t> index = find_named_host(scenario_, change_.host);
+    const bool has_joined = index && scenario_.hosts[*index].roles.empty() &&
+                            !is_retired(scenario_.hosts[*index], earlier_changes_);
+    const std::size_t host = has_joined ? *index : find_controller_host();
     for (const ControllerId id : list_all_latest_replicas()) {
       if (get_host(id) == host) move_to_other_host(id);
     }
@@ -165,6 +172,7 @@ class LayoutEditor {
   void add_host() {
     const std::size_t target = find_named_host(scenario_, change_.host).value();
     check_added_host(scenario_.hosts[target]);
+    if (!includes_controllers(change_.roles)) return;
     std::vector<ControllerId> movable = list_all_latest_replicas();
     std::erase_if(movable, [&](ControllerId id) {
       return change_.zone.empty()
@@ -194,7 +202,10 @@ class LayoutEditor {
         std::ranges::count(scenario_.hosts, host.address, &HostSpec::address) > 1) {
       reject_change("host {}: another host has the address {}", host.name, host.address);
     }
-    if (!host.zone.empty() && std::ranges::none_of(network_.controllers, [&](const auto& replica) {
+    if (!host.roles.empty() && std::ranges::any_of(change_.roles, std::not_fn(is_replica)))
+      reject_change("host {} keeps the roles of its [[hosts]] entry", host.name);
+    if (!host.zone.empty() && includes_controllers(change_.roles) &&
+        std::ranges::none_of(network_.controllers, [&](const auto& replica) {
           return network_.zones[to_index(replica.zone)].name == host.zone;
         })) {
       reject_change("host {}: no controller is in zone {}", host.name, host.zone);
@@ -263,23 +274,6 @@ void append_layout_change(LayoutChange change, Scenario& scenario, Network& netw
   apply_layout_change(scenario, scenario.changes.size() - 1, network);
 }
 
-std::optional<std::string> append_committed_change(std::string_view text, Scenario& scenario,
-                                                   Network& network) {
-  const std::size_t change_count = scenario.changes.size();
-  const std::size_t host_count = scenario.hosts.size();
-  try {
-    Network next = network;
-    append_layout_change(deserialize_layout_change(text), scenario, next);
-    network = std::move(next);
-    return std::nullopt;
-  } catch (const InputError& error) {
-    scenario.hosts.resize(host_count);
-    scenario.changes.resize(change_count);
-    scenario.changes.push_back({.action = LayoutAction::remove_replicas});
-    return error.what();
-  }
-}
-
 Network check_layout_change(const LayoutChange& change, Scenario scenario, Network network,
                             Time now) {
   if (const std::optional<Time> time = find_scheduled_change(scenario, now)) {
@@ -290,9 +284,8 @@ Network check_layout_change(const LayoutChange& change, Scenario scenario, Netwo
 }
 
 std::optional<Time> find_scheduled_change(const Scenario& scenario, Time now) {
-  constexpr Duration max_clock_error = 1s;
   for (const LayoutChange& change : scenario.changes | std::views::reverse) {
-    if (change.action != LayoutAction::activate_region && change.at > now + max_clock_error)
+    if (change.action != LayoutAction::activate_region && change.at > now + max_change_clock_error)
       return change.at;
   }
   return std::nullopt;
@@ -301,16 +294,26 @@ std::optional<Time> find_scheduled_change(const Scenario& scenario, Time now) {
 bool accepts_replicas(const HostSpec& host, std::span<const LayoutChange> changes) {
   bool accepts = std::ranges::count(host.roles, Role::controller) > 0;
   for (const LayoutChange& change : changes) {
-    if (change.host == host.name) accepts = change.action != LayoutAction::retire_host;
+    if (change.host == host.name)
+      accepts = change.action != LayoutAction::retire_host && includes_controllers(change.roles);
   }
   return accepts;
+}
+
+LayoutChange make_join_change(const HostSpec& host) {
+  return {.action = LayoutAction::add_host,
+          .host = host.name,
+          .address = host.address,
+          .zone = host.zone,
+          .roles = host.roles};
 }
 
 bool has_joined(const Scenario& scenario, const HostSpec& host) {
   return std::ranges::any_of(scenario.hosts, [&](const HostSpec& each) {
     return std::tie(each.name, each.address, each.zone) ==
                std::tie(host.name, host.address, host.zone) &&
-           accepts_replicas(each, scenario.changes);
+           (includes_controllers(host.roles) ? accepts_replicas(each, scenario.changes)
+                                             : !is_retired(each, scenario.changes));
   });
 }
 

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "core/identifiers.hpp"
 #include "core/time.hpp"
 #include "topology/partition.hpp"
 
@@ -16,12 +17,15 @@ namespace skylease {
 struct HostSpec;
 struct Scenario;
 
+/// The time of a change is from the clock of the machine that proposed it.
+inline constexpr Duration max_change_clock_error = 1s;
+
 enum class LayoutAction : std::uint8_t {
   move,
   split,
   add_host,
   retire_host,
-  // A launcher adds these when it sees that an earlier change has progressed far enough.
+  // The registry adds these once an earlier change has progressed far enough.
   activate_region,
   remove_replicas,
 };
@@ -36,7 +40,12 @@ struct LayoutChange {
   std::string host;                         ///< Optional in a `move`.
   std::string address;                      ///< `add_host`
   std::string zone;                         ///< `add_host`
-  std::uint64_t term = 0;  ///< In which region 0 committed it. 0 in a scenario file.
+  std::uint64_t term = 0;  ///< Before state format 6: the term in which region 0 committed it.
+  /// `add_host`: what it runs. Empty for controllers only. Nodes of the other roles never move, so
+  /// it gets only those after the next two members, until those of a `retire_host`.
+  std::vector<Role> roles;
+  std::uint32_t network_revision = 0;
+  std::uint32_t terminal_host_count = 0;
 
   bool operator==(const LayoutChange&) const = default;
 };
@@ -47,11 +56,6 @@ struct LayoutChange {
 void apply_layout_change(const Scenario& scenario, std::size_t change_index, Network& network);
 /// Adds `change` to `scenario`, and applies it. After an `InputError`, both are unusable.
 void append_layout_change(LayoutChange change, Scenario& scenario, Network& network);
-/// Appends the serialized change `text`, which region 0 has committed. If it is corrupt or
-/// impossible, appends a change without effect, so that later ones keep their indexes, and returns
-/// the reason. All machines reject the same changes.
-std::optional<std::string> append_committed_change(std::string_view text, Scenario& scenario,
-                                                   Network& network);
 
 /// Throws `InputError` unless `change` can be appended at `now`. Returns the resulting network.
 Network check_layout_change(const LayoutChange& change, Scenario scenario, Network network,
@@ -61,7 +65,9 @@ Network check_layout_change(const LayoutChange& change, Scenario scenario, Netwo
 std::optional<Time> find_scheduled_change(const Scenario& scenario, Time now);
 /// Whether `host` takes controllers after `changes`.
 bool accepts_replicas(const HostSpec& host, std::span<const LayoutChange> changes);
-/// Whether `host` takes controllers, with this address and zone.
+LayoutChange make_join_change(const HostSpec& host);
+/// Whether `host` is in service with this address and zone, and takes controllers if that is its
+/// role.
 bool has_joined(const Scenario& scenario, const HostSpec& host);
 
 /// Returns the latest replica of each slot of `region`, which is or will become its member.

@@ -24,6 +24,9 @@ constexpr Duration superseded_orbit_retention = 1h;
 /// Files that round coordinates differently describe the same site.
 constexpr double min_move_km = 0.02;
 
+/// The age of an element set hardly changes within this time.
+constexpr Duration max_repetition_delay = 10min;
+
 /// Two satellites that stay closer than this, as seen from below, make most tiles avoid both.
 constexpr double same_slot_angle_deg = 5;
 
@@ -218,14 +221,6 @@ class ScenarioUpdater {
     const Epoch end_epoch = node.lifetime.end_epoch;
     const bool is_retiring = end_epoch != Lifetime::unbounded;
     if (!is_retiring && node.lifetime.first_epoch <= epoch_) return false;
-    // Otherwise, a machine could accept this update after the retirement, and add a new node.
-    const Epoch max_epoch = end_epoch + get_epoch(min_update_lead) - 1;
-    if (is_retiring && scenario_.hosts.size() > 1 && epoch_ > max_epoch) {
-      throw InputError(
-          fmt::format("epoch {}: {} retires at epoch {}; to cancel that on several machines, use "
-                      "an --epoch up to {}",
-                      epoch_, node.name, end_epoch, max_epoch));
-    }
     node.lifetime = {.first_epoch = std::min(node.lifetime.first_epoch, epoch_)};
     added_names.push_back(node.name);
     return true;
@@ -477,40 +472,20 @@ NetworkChanges update_scenario(Scenario& scenario, const Network& network,
             .element_files = std::move(changes.element_files)};
   }
   ++scenario.revision;
+  scenario.update_epoch = update.first_epoch;
   return changes;
 }
 
-void postpone_update(Scenario& scenario, const Scenario& previous, Epoch epoch_count) {
-  // An event that the update has advanced is postponed at most to its previous epoch.
-  const auto postpone_epoch = [&](Epoch& epoch, Epoch previous_epoch) {
-    if (epoch == previous_epoch || epoch == Lifetime::unbounded) return;
-    epoch = std::min(epoch + epoch_count,
-                     epoch < previous_epoch ? previous_epoch : Lifetime::unbounded);
-  };
-  const auto postpone_last_entry = [&](auto& entries, const auto& previous_entries) {
-    if (entries != previous_entries) entries.back().first_epoch += epoch_count;
-  };
-  const auto postpone_lifetimes = [&](auto& nodes, const auto& previous_nodes) {
-    for (std::size_t index = 0; index < nodes.size(); ++index) {
-      const Lifetime lifetime = index < previous_nodes.size()
-                                    ? previous_nodes[index].lifetime
-                                    : Lifetime{.first_epoch = Lifetime::unbounded};
-      postpone_epoch(nodes[index].lifetime.first_epoch, lifetime.first_epoch);
-      postpone_epoch(nodes[index].lifetime.end_epoch, lifetime.end_epoch);
-    }
-  };
-  postpone_lifetimes(scenario.satellites, previous.satellites);
-  postpone_lifetimes(scenario.ground_cells, previous.ground_cells);
-  for (std::size_t index = 0; index < previous.satellites.size(); ++index)
-    postpone_last_entry(scenario.satellites[index].updates, previous.satellites[index].updates);
-  for (std::size_t index = 0; index < scenario.gateways.size(); ++index) {
-    GatewayInput& gateway = scenario.gateways[index];
-    const bool is_added = index >= previous.gateways.size();
-    postpone_epoch(gateway.first_epoch,
-                   is_added ? Lifetime::unbounded : previous.gateways[index].first_epoch);
-    if (!is_added) postpone_last_entry(gateway.moves, previous.gateways[index].moves);
-  }
-  ++scenario.revision;
+std::optional<NetworkChanges> find_repetition(Scenario scenario, const Network& network,
+                                              NetworkUpdate update, Time now) {
+  const Time time = get_epoch_start(scenario.update_epoch);
+  if (scenario.update_epoch == 0 || update.first_epoch < scenario.update_epoch ||
+      get_epoch_start(update.first_epoch) > time + max_repetition_delay)
+    return std::nullopt;
+  update.first_epoch = scenario.update_epoch;
+  NetworkChanges changes =
+      update_scenario(scenario, network, update, std::min(now, time - min_update_lead));
+  return scenario.revision == network.revision ? std::optional(std::move(changes)) : std::nullopt;
 }
 
 }  // namespace skylease

@@ -59,9 +59,10 @@ void check_update_epoch(Epoch first_epoch, Time now);
 NetworkChanges update_scenario(Scenario& scenario, const Network& network,
                                const NetworkUpdate& update, Time now);
 
-/// Delays everything by which one update has changed `previous` into `scenario` by `epoch_count`,
-/// and increments `scenario.revision`.
-void postpone_update(Scenario& scenario, const Scenario& previous, Epoch epoch_count);
+/// Returns the skipped records if `update` asks only for what the previous update has done, at the
+/// same epoch or up to 10 minutes earlier.
+std::optional<NetworkChanges> find_repetition(Scenario scenario, const Network& network,
+                                              NetworkUpdate update, Time now);
 
 /// As `load_scenario`, but reads no element file: it takes the element sets from `element_source`,
 /// and `run.start` too if that depends on them.

@@ -130,7 +130,11 @@ struct Scenario {
   std::vector<RelaySpec> relay;
   std::vector<FaultSpec> faults;  ///< In file order, included files first.
   std::vector<HostSpec> hosts;
-  std::uint32_t revision = 0;                  ///< See `Network::revision`.
+  std::uint32_t revision = 0;  ///< See `Network::revision`.
+  Epoch update_epoch = 0;      ///< The `first_epoch` of the update that made `revision`.
+  // Of the parts of the specification that a state directory has; see specification/parts.hpp.
+  std::uint64_t network_version = 0;
+  std::uint64_t layout_version = 0;
   std::vector<SkippedRecord> skipped_records;  ///< Not serialized.
   std::vector<std::string> warnings;           ///< About ambiguous input. Not serialized.
 

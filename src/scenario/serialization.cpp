@@ -74,11 +74,13 @@ BOOST_DESCRIBE_STRUCT(FaultSpec, (),
                        disk_at, peer, direction, deliver_at, window_start, window_end, clock_offset,
                        sync_duration, cpu_share))
 BOOST_DESCRIBE_STRUCT(LayoutChange, (),
-                      (action, at, replicas, region, part, host, address, zone, term))
+                      (action, at, replicas, region, part, host, address, zone, term, roles,
+                       network_revision, terminal_host_count))
 BOOST_DESCRIBE_STRUCT(HostSpec, (), (name, address, roles, zone))
 BOOST_DESCRIBE_STRUCT(Scenario, (),
                       (name, run, radio, tunables, satellites, gateways, ground_cells, populations,
-                       fades, relay, faults, hosts, revision, changes, payloads))
+                       fades, relay, faults, hosts, revision, changes, payloads, update_epoch,
+                       network_version, layout_version))
 
 using nlohmann::json;
 

@@ -1,4 +1,4 @@
-#include "deployment/layout_policy.hpp"
+#include "specification/layout_policy.hpp"
 
 #include <gmock/gmock.h>
 
@@ -37,22 +37,6 @@ TEST_F(LayoutPolicyTest, ReplacementWaitsUntilAnEarlierMoveHasLeftItsHost) {
   append_layout_change({LayoutAction::remove_replicas, 1s, {"0.0"}}, scenario, network);
   EXPECT_THAT(list_due_replacements(scenario, network, 1s).controllers(),
               ElementsAre(second, independent));
-}
-
-TEST_F(LayoutPolicyTest, RejectedChangeKeepsItsIndexAndHasNoEffect) {
-  const std::size_t controller_count = network.controllers.size();
-  for (const std::string& text :
-       {serialize_layout_change({.replicas = {"0.0", "9.9"}}),
-        serialize_layout_change({.action = LayoutAction::add_host, .host = "x", .address = "h0"}),
-        serialize_layout_change({.action = LayoutAction::activate_region, .region = 99}),
-        std::string("{")}) {
-    EXPECT_TRUE(append_committed_change(text, scenario, network)) << text;
-  }
-  scenario = deserialize_scenario(serialize_scenario(scenario));
-  EXPECT_EQ(scenario.changes.size(), 4);
-  EXPECT_EQ(scenario.hosts.size(), 6);
-  EXPECT_EQ(network.controllers.size(), controller_count);
-  EXPECT_EQ(make_network(scenario, make_world(scenario)).controllers.size(), controller_count);
 }
 
 }  // namespace

@@ -132,8 +132,6 @@ def test_machine_joins_from_a_backup_after_apply(make_hosts, tmp_path):
         host.run_command("apply", "--cells", tmp_path / "cells.csv", "--epoch", 30000)
     hosts["edge"].run_command("backup", "--output", tmp_path / "backup")
     with make_joining_host(hosts["a"]) as added:
-        assert "restore --new-host" in added.read_error("up", *added.up_arguments)
-        shutil.rmtree(added.directory)
         added.run_command("restore", tmp_path / "backup", "--new-host", "d")
         added.start_cluster()
         assert added.run_command("retire-host", "a")["added_replicas"][0]["host"] == "d"

@@ -63,8 +63,9 @@ def test_machines_adopt_customer_hosts_and_status_names_differences(make_hosts):
     with make_joining_host(hosts["a"]) as added:
         assert added.start_cluster()["node_count"] == node_count + 1  # Its API agent.
     wait_until(lambda: not edge.get_status()["host_differences"])
+    (hosts["a"].directory / "cluster/network.bin.new").mkdir()
     edge.run_command("apply", "--retire", "cell:town")
-    wait_until(lambda: "host edge has another network" in str(hosts["a"].get_status()))
+    wait_until(lambda: "host a has not applied the current network" in str(edge.get_status()))
 
 
 def test_join_with_a_fast_clock_blocks_no_change(make_hosts, tmp_path, monkeypatch):

@@ -45,7 +45,9 @@ def test_hosts_rotate_keys_and_are_restored_from_backups(make_hosts, tmp_path):
     wait_until(lambda: not any(host.get_status()["rotating_keys"] for host in hosts.values()))
     edge.wait_until_healthy()
     for host in hosts.values():
+        assert host.run_command("rotate-keys")["complete"]
         host.run_command("down")
+        assert (host.directory / "logs/launcher.log").read_text().count("rotated the keys") == 1
         assert host.sum_final_metric("transport_forged_total") == 0
     start_hosts(hosts)
 
@@ -93,8 +95,6 @@ def test_hosts_operate_a_month_after_time_zero(make_hosts, tmp_path):
     epoch = edge.get_status()["epoch"] + 3000
     for host in hosts.values():
         host.run_command("apply", "--gateways", gateways, "--epoch", epoch)
-        if host is edge:
-            assert "previous `apply` there first" in edge.read_error("apply", "--retire", "cell:*")
     elements = write_ring(tmp_path / "more.csv", satellite_count=SATELLITE_COUNT + 1)
     for host in hosts.values():
         host.run_command("apply", "--elements", elements, "--add-satellites", "--epoch", epoch)

@@ -140,21 +140,21 @@ def test_each_restart_probes_the_state_disk(program, tmp_path, monkeypatch):
         marker_path.with_name("slow").unlink()
 
 
-def test_apply_is_postponed_after_a_write_that_hung(cluster):
+def test_apply_is_on_time_while_a_write_hangs(cluster):
     path = cluster.directory / "cluster/network.bin.new"
     os.mkfifo(path)
     epoch = cluster.get_status()["epoch"] + 250
     command = start_command(cluster, "apply", "--retire", "satellite:40", "--epoch", str(epoch))
-    cluster.wait_until_time(epoch / 10 - 12)
+    wait_until(lambda: "access-node-39" not in find_node_processes(cluster.directory))
     # The write succeeds, and the launcher then renames a valid file.
     fifo_path = path.rename(path.with_name("fifo"))
     path.write_bytes(path.with_suffix("").read_bytes())
     with open(os.open(fifo_path, os.O_RDONLY | os.O_NONBLOCK), "rb") as fifo:
         os.set_blocking(fifo.fileno(), True)
         fifo.read()
-    assert command.wait() == 3
+    assert command.wait() == 0  # It would fail if the nodes had reloaded less than 13 s ahead.
     stored = json.loads((cluster.directory / "scenario.bin").read_bytes())
-    assert stored["satellites"][39]["lifetime"]["end_epoch"] > epoch
+    assert stored["satellites"][39]["lifetime"]["end_epoch"] == epoch
 
 
 def test_launcher_works_while_opening_the_log_of_a_node_hangs(cluster):

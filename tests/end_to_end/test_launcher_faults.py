@@ -97,10 +97,10 @@ def test_apply_continues_after_a_failed_write(cluster, tmp_path):
     arguments = ("apply", "--add-satellites", "--elements",
                  write_ring(tmp_path / "launch.csv", satellite_count=SATELLITE_COUNT + 1))
     for _ in range(2):
-        assert "stored but not in force" in cluster.read_error(*arguments, expected_status=3)
+        assert "in force but not stored" in cluster.read_error(*arguments, expected_status=3)
+    assert f"access-node-{SATELLITE_COUNT + 1}" in find_node_processes(cluster.directory)
     blocking_path.rmdir()
-    added_name = f"access-node-{SATELLITE_COUNT + 1}"
-    wait_until(lambda: added_name in find_node_processes(cluster.directory))
+    wait_until(lambda: "stored the network" in read_log(cluster))
     assert not cluster.run_command(*arguments)["added_satellites"]
     cluster.wait_until_healthy()
 
@@ -110,7 +110,7 @@ def test_failed_apply_leaves_the_previous_network_for_restarted_nodes(cluster, t
     previous_network = network_path.read_bytes()
     blocking_path = cluster.directory / "cluster/config.bin.new"
     blocking_path.mkdir()
-    assert "stored but not in force" in cluster.read_error(
+    assert "in force but not stored" in cluster.read_error(
         "apply", "--retire", "satellite:40", "--add-satellites", "--elements",
         write_ring(tmp_path / "launch.csv", satellite_count=SATELLITE_COUNT + 1), expected_status=3)
     assert network_path.read_bytes() == previous_network
@@ -118,21 +118,20 @@ def test_failed_apply_leaves_the_previous_network_for_restarted_nodes(cluster, t
     wait_until(lambda: network_path.read_bytes() != previous_network)
 
 
-def test_apply_that_fails_past_its_epoch_is_postponed(cluster, tmp_path):
+def test_apply_is_on_time_while_a_write_fails_past_its_epoch(cluster, tmp_path):
     blocking_path = cluster.directory / "cluster/config.bin.new"
     blocking_path.mkdir()
     epoch = cluster.get_status()["epoch"] + 280
     error = cluster.read_error(
         "apply", "--epoch", epoch, "--retire", "satellite:40", "--add-satellites", "--elements",
         write_ring(tmp_path / "launch.csv", satellite_count=SATELLITE_COUNT + 1), expected_status=3)
-    assert "stored but not in force" in error
-    cluster.wait_until_time(epoch / 10 + 11)
-    blocking_path.rmdir()
-    release_time_s = cluster.get_status()["time_s"]
-    wait_until(lambda: "access-node-39" not in find_node_processes(cluster.directory))
+    assert "in force but not stored" in error
     assert f"access-node-{SATELLITE_COUNT + 1}" in find_node_processes(cluster.directory)
     # The nodes need 13 s of lead, and the replacement serves for 5 s before the retirement.
-    assert cluster.get_status()["time_s"] >= release_time_s + 18
+    assert cluster.get_status()["epoch"] <= epoch - 130
+    wait_until(lambda: "access-node-39" not in find_node_processes(cluster.directory))
+    assert cluster.get_status()["epoch"] >= epoch + 50
+    blocking_path.rmdir()
     cluster.wait_until_healthy()
 
 

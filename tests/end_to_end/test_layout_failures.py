@@ -10,32 +10,35 @@ from lasting_cluster import SUBNET, Cluster, make_joining_host, start_hosts, wri
 from process_cluster import wait_until
 
 
-def commit_unchecked_change(cluster, index, text):
-    """Proposes `text` without validation, as earlier versions proposed an automatic split."""
+def propose_unchecked_change(cluster, index, text):
+    """Proposes `text` without the checks of its command. Returns the launcher's last response."""
     request = {"version": 1, "command": "propose_layout_change", "index": index, "change": text}
     descriptor = os.open(cluster.directory / "cluster/keys", os.O_RDONLY)
+    responses = []
 
-    def is_committed():
+    def is_decided():
         with socket.socket(socket.AF_UNIX) as connection:
             connection.connect(f"/proc/self/fd/{descriptor}/operator.socket")
             connection.sendall(json.dumps(request).encode())
             connection.shutdown(socket.SHUT_WR)
-            return json.load(connection.makefile())["result"] != "pending"
+            responses.append(json.load(connection.makefile()))
+            return responses[-1] != {"result": "pending"}
 
-    wait_until(is_committed)
+    wait_until(is_decided)
     os.close(descriptor)
+    return responses[-1]
 
 
 def list_replica_names(cluster):
     return [replica["name"] for replica in cluster.get_region()["replicas"]]
 
 
-def test_impossible_committed_change_blocks_no_later_one(program, tmp_path):
+def test_impossible_change_is_not_committed_and_blocks_no_later_one(program, tmp_path):
     with Cluster(program, tmp_path / "state", write_scenario(tmp_path), "--no-http") as cluster:
         cluster.start_cluster()
-        for index, action in enumerate(("split", "activate_region")):
-            commit_unchecked_change(cluster, index, json.dumps({"action": action, "region": 7}))
-        assert "rejected the layout change" in (cluster.directory / "logs/launcher.log").read_text()
+        for action in ("split", "activate_region"):
+            change = json.dumps({"action": action, "region": 7})
+            assert "does not exist" in propose_unchecked_change(cluster, 0, change)["input_error"]
         cluster.run_command("down")
         cluster.start_cluster()
         cluster.run_command("move", "0.2")
@@ -48,7 +51,7 @@ def test_move_waits_for_a_machine_that_cannot_write_and_then_continues(make_host
     temporary_path = hosts["edge"].directory / "cluster/network.bin.new"
     temporary_path.mkdir()
     hosts["a"].read_error("move", "0.0", "--to", "a", "--timeout-s", 8, expected_status=3)
-    assert "host edge has applied 0" in hosts["a"].get_status()["host_differences"][0]
+    assert "host edge has not applied" in hosts["a"].get_status()["host_differences"][0]
     assert "controller:0.0" in list_replica_names(hosts["a"])
     temporary_path.rmdir()
     wait_until(lambda: "controller:0.0" not in list_replica_names(hosts["edge"]))
@@ -78,7 +81,8 @@ def test_split_ends_after_a_lost_machine_is_retired(make_hosts):
         wait_until(lambda: "host d does not answer" in edge.read_error("split", "--region", 7))
         spare.start_cluster()
         spare.run_command("down")
-        commit_unchecked_change(edge, 1, json.dumps({"action": "split", "region": 0}))
+        change = json.dumps({"action": "split", "region": 0})
+        assert propose_unchecked_change(edge, 1, change) == {"result": "applied"}
         (moved,) = edge.run_command("retire-host", "d")["added_replicas"]
         assert moved["host"] == "c"
         wait_until(lambda: all(region["user_count"] for region in edge.get_status()["regions"]))

@@ -1,4 +1,4 @@
-"""A machine keeps layout changes that a recovery of region 0 has lost and replaced."""
+"""A machine keeps layout changes that a recovery of the registry has lost and replaced."""
 
 import os
 import signal
@@ -20,6 +20,7 @@ def wait_for_equal_layouts(hosts, expected_names):
     for host in hosts.values():
         host.wait_until_healthy()
         assert list_replica_names(host) == expected_names
+        wait_until(lambda: host.get_status()["registry"]["voting_count"] == 3)
 
 
 def test_layouts_converge_after_a_recovery_of_region_0(make_hosts):

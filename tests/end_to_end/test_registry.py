@@ -211,10 +211,11 @@ def test_replicas_follow_region_0_to_a_joining_machine(make_hosts):
 
 
 def test_old_replica_runs_until_its_successor_is_a_member(cluster):
-    cluster.run_command("fault", "pause", "registry:1", "registry:2")
+    blocking_path = cluster.directory / "data/registry-3"
+    blocking_path.touch()  # The successor cannot start.
     error = cluster.read_error("move", "0.0", "--timeout-s", 8, expected_status=3)
     assert "registry:0 is still a member" in error
     assert cluster.get_status()["registry"]["replicas"][0]["status"] != "down"
-    cluster.run_command("fault", "heal", "*")
+    blocking_path.unlink()
     wait_until(lambda: [replica["name"] for replica in wait_for_registry(cluster)["replicas"]]
                == ["registry:1", "registry:2", "registry:3"])

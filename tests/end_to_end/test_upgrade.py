@@ -4,49 +4,17 @@ Commit 701d347 wrote the archives. Their terminals.json is what its API listed l
 """
 
 import concurrent.futures
-import contextlib
-import json
-import os
 import shutil
 import time
 
 import pytest
-import skylease
 
-from lasting_cluster import SUBNET, USER_COUNT, Cluster
+from lasting_cluster import Cluster
 from layout_recovery import run_without_waiting
-from process_cluster import format_time, wait_until
-from stored_states import read_state_version, set_start_time, unpack_archive
-
-STORED_SUBNET = "127.255.0"
-
-
-def read_expected_terminals(directory):
-    return json.loads((directory / "terminals.json").read_text())
-
-
-def wait_for_import(cluster, expected):
-    def is_imported():
-        registry = cluster.get_status()["registry"]
-        return registry["customers"] == len(expected) and registry["importing_hosts"] == 0
-
-    wait_until(is_imported)
-    admitted_count = sum(each["admission"] in ("admitted", "suspended") for each in expected)
-    cluster.wait_until_healthy(USER_COUNT + admitted_count)
-    states = list(cluster.connect_client().list_terminals())
-    assert [{key: getattr(state, key) for key in expected[0]} for state in states] == expected
-    assert cluster.get_status()["registry"]["users_without_row"] == 0
-
-
-def check_changes(cluster, expected):
-    """The last identifier of each host is that of a deleted terminal."""
-    client = cluster.connect_client()
-    with pytest.raises(skylease.ApiError, match="already has this name"):
-        client.create_terminal(0, 10, name=expected[0]["name"])
-    users = [state.user for state in client.create_terminals([{"lat_deg": 0, "lon_deg": 10}] * 6)]
-    assert not set(users) & {each["user"] + offset for each in expected for offset in (0, 1)}
-    client.delete_terminals(users + [each["user"] for each in expected])
-    cluster.wait_until_healthy()
+from stored_states import (
+    check_changes, open_stored_hosts, read_expected_terminals, read_state_version, set_start_time,
+    unpack_archive, wait_for_import,
+)
 
 
 @pytest.fixture
@@ -106,21 +74,8 @@ def test_registry_is_not_created_again_after_the_loss_of_its_logs(cluster, tmp_p
 def hosts(program, tmp_path):
     """Each machine gave out the name `shared`, and controller:0.1 has moved."""
     unpack_archive("state_version_4_hosts.tar.xz", tmp_path)
-    start_time_s = round(time.time() - 60, 3)
-    key_file = tmp_path / "key"
-    key_file.touch(mode=0o600)
-    key_file.write_bytes(os.urandom(32))
-    with contextlib.ExitStack() as stack:
-        hosts = {}
-        for name in "abc":
-            set_start_time(tmp_path / name, start_time_s)
-            path = tmp_path / name / "scenario.bin"
-            path.write_text(path.read_text().replace(STORED_SUBNET, SUBNET))
-            (tmp_path / name / "cluster/previous.keys").unlink()
-            hosts[name] = stack.enter_context(Cluster(
-                program, tmp_path / name, "--host", name, "--key-file", key_file,
-                "--start-time", format_time(start_time_s)))
-        yield hosts
+    with open_stored_hosts(program, tmp_path) as stored_hosts:
+        yield stored_hosts
 
 
 @pytest.mark.parametrize("order", ["abc", "cba"])

@@ -128,16 +128,20 @@ TEST_F(NetworkUpdateTest, AdditionAfterARetirementCreatesANewNode) {
   EXPECT_EQ(scenario.ground_cells[0].lifetime.end_epoch, 300);
 }
 
-TEST_F(NetworkUpdateTest, SeveralMachinesCancelOnlyWhatIsPendingOnAllOfThem) {
-  apply_update({.first_epoch = 300, .retired_nodes = {"cell:*"}});
-  scenario.hosts.resize(2);
-  NetworkUpdate update{.first_epoch = 480, .cell_file = write_sites("porto,41.15,-8.61,")};
-  EXPECT_THROW(update_scenario(scenario, network, update, 0s), InputError);
-  --update.first_epoch;
-  EXPECT_THROW(update_scenario(scenario, network, update, 30s), InputError);
-  update_scenario(scenario, network, update, 29s);
-  EXPECT_THAT(scenario.ground_cells,
-              ElementsAre(testing::Field(&GroundCell::lifetime, Lifetime{})));
+TEST_F(NetworkUpdateTest, LaterRepetitionOfAReplacementChangesNothing) {
+  NetworkUpdate update{.first_epoch = 300,
+                       .cell_file = write_sites("porto,41.3,-8.61,"),
+                       .retired_nodes = {"cell:*"}};
+  apply_update(update);
+  const auto is_repetition = [&](Epoch epoch) {
+    update.first_epoch = epoch;
+    return find_repetition(scenario, network, update, 29s).has_value();
+  };
+  EXPECT_TRUE(is_repetition(300));
+  EXPECT_TRUE(is_repetition(590));
+  EXPECT_FALSE(is_repetition(299));
+  update.cell_file = write_sites("porto,41.5,-8.61,");
+  EXPECT_FALSE(is_repetition(590));
 }
 
 TEST_F(NetworkUpdateTest, OrbitsAndPositionsInUseWithdrawLaterUpdates) {
@@ -195,27 +199,6 @@ TEST_F(NetworkUpdateTest, AddingACellAgainWithdrawsItsPendingMove) {
   EXPECT_LE(network.cells[1].lifetime.end_epoch, 300 + replacement_overlap_epochs);
   apply_update(update);
   EXPECT_EQ(network.revision, 2);
-}
-
-TEST_F(NetworkUpdateTest, PostponedUpdateEqualsOneWithALaterEpoch) {
-  apply_update({.first_epoch = 200, .shell_file = write_shell("a")});
-  apply_update({.first_epoch = 300, .retired_nodes = {"satellite:main.0.*"}});
-  const Scenario previous = scenario;
-  NetworkUpdate update{
-      .first_epoch = 400,
-      .shell_file = directory.write_file("changed.toml",
-                                         "shells = [{ name = 'a', satellites = 1, altitude_km = "
-                                         "900 }, { name = 'b', satellites = 1 }]"),
-      .cell_file = directory.write_file("cells.csv", "name,lat,lon\nc,1,1\n"),
-      .gateway_file = write_sites("g0,5,5,\nd,1,1,z0\n"),
-      .retired_nodes = {"cell:porto", "satellite:main.1.*"}};
-  update_scenario(scenario, network, update, 0s);
-  postpone_update(scenario, previous, 500);
-  Scenario expected = previous;
-  update.first_epoch += 500;
-  update_scenario(expected, network, update, 0s);
-  ++expected.revision;
-  EXPECT_TRUE(scenario == expected);
 }
 
 TEST_F(NetworkUpdateTest, RejectsBadRetirements) {

@@ -1,1 +1,1 @@
-skylease_add_test(registry skylease_checker skylease_simulator)
+skylease_add_test(registry skylease_checker skylease_runtime skylease_simulator)

@@ -8,6 +8,7 @@
 #include "registry/api_workload.hpp"
 #include "registry/charge_audit.hpp"
 #include "registry/registry_node.hpp"
+#include "registry/search_seeds.hpp"
 
 namespace skylease {
 namespace {
@@ -308,17 +309,8 @@ TEST_P(RegistrySearchTest, RestoredRegistryReusesNoIdentifierAndConverges) {
   check_final_state(/*allows_users_without_row=*/true);
 }
 
-int read_setting(const char* name, int default_value) {
-  const char* const text = std::getenv(name);
-  return text == nullptr ? default_value : std::stoi(text);
-}
-
-const int first_seed = read_setting("SKYLEASE_REGISTRY_FIRST_SEED", 0);
-
-INSTANTIATE_TEST_SUITE_P(
-    Seeds, RegistrySearchTest,
-    testing::Range(first_seed, first_seed + read_setting("SKYLEASE_REGISTRY_SEED_COUNT", 12)),
-    testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seeds, RegistrySearchTest, list_search_seeds(),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace skylease

@@ -5,9 +5,25 @@
 #include "core/random.hpp"
 #include "protocol/token.hpp"
 #include "runtime/test_cluster.hpp"
+#include "specification/procedures.hpp"
 
 namespace skylease::runtime {
 namespace {
+
+wire::SpecificationPart make_phase_part(const wire::KeyPhase& phase, std::uint64_t version = 1) {
+  wire::SpecificationPart part;
+  part.set_version(version);
+  part.set_value(specification::encode_key_phase(phase));
+  return part;
+}
+
+/// Makes `keys` sign with its newest key and, with `drop_time`, drop the others.
+void switch_keys(KeyRing& keys, std::optional<Time> drop_time = {}) {
+  wire::KeyPhase phase;
+  phase.set_signing_id(keys.get_status().newest_id());
+  if (drop_time) *phase.mutable_obsolete_ids() = keys.get_status().accepted_ids();
+  keys.follow_phase(make_phase_part(phase), drop_time.value_or(0s));
+}
 
 /// Returns the keys before a rotation and after each of its steps, as a restart would load them.
 std::vector<KeyRing> list_rotation_steps() {
@@ -15,9 +31,9 @@ std::vector<KeyRing> list_rotation_steps() {
   std::vector steps{keys};
   keys.begin_rotation({3}, {4});
   steps.emplace_back(Key{3}, Key{4}, keys.get_previous_keys());
-  keys.switch_keys();
+  switch_keys(keys);
   steps.emplace_back(Key{3}, Key{4}, keys.get_previous_keys());
-  keys.finish_rotation(0s);
+  switch_keys(keys, 0s);
   steps.emplace_back(Key{3}, Key{4}, keys.get_previous_keys());
   return steps;
 }
@@ -83,8 +99,7 @@ TEST(KeyRingTest, EachOldTokenKeyLastsOneTokenLifetime) {
   const std::vector<KeyRing> steps = list_rotation_steps();
   KeyRing keys = steps.back();
   keys.begin_rotation({5}, {6});
-  keys.switch_keys();
-  keys.finish_rotation(1min);
+  switch_keys(keys, 1min);
   const TokenVerifier verifier(keys);
   EXPECT_TRUE(verifier.accepts_token(steps.front(), token_lifetime - 1s));
   EXPECT_FALSE(verifier.accepts_token(steps.front(), token_lifetime));
@@ -103,9 +118,10 @@ TEST(KeyRingTest, RotationOfFormatVersion1Continues) {
 
 TEST(KeyRingTest, MachineFromAnOldBackupSwitchesWhileAnotherIsDown) {
   KeyRing keys({3}, {4}, KeyRing({1}, {2}).get_previous_keys());
-  const wire::KeyStatus status = KeyRing({3}, {4}).get_status();
-  keys.advance_rotation(std::array{PeerKeyStatus{status, status}, PeerKeyStatus{}}, 0s);
-  EXPECT_TRUE(keys.has_switched());
+  KeyRing other({3}, {4});
+  switch_keys(other);
+  keys.follow_phase(other.get_phase(), 0s);
+  EXPECT_EQ(keys.list_run_keys().front(), Key{3});
 }
 
 TEST(KeyRingTest, NoOrderOfRotationsAndRestartsSeparatesTwoMachines) {
@@ -113,27 +129,38 @@ TEST(KeyRingTest, NoOrderOfRotationsAndRestartsSeparatesTwoMachines) {
   for (std::uint64_t seed = 1; seed <= 300; ++seed) {
     Random random(seed);
     std::vector rings(machine_count, KeyRing({1}, {1}));
-    std::vector peers(machine_count, std::vector<PeerKeyStatus>(machine_count - 1));
     Key key{1};
-    Time now{};
+    Scenario layout;
+    layout.hosts.resize(machine_count, {.roles = {Role::controller}});
+    const Network network;
+    wire::SpecificationPart part;
+    specification::Observation observation;
+    observation.machines.resize(machine_count);
     const auto run_step = [&] {
       const std::size_t index = random.draw_index(machine_count);
-      const std::size_t offset = random.draw_index(machine_count - 1);
       KeyRing& ring = rings[index];
+      wire::MachineStatus& status = observation.machines[index].status;
       if (random.draw_bernoulli(0.03)) {
         ring = KeyRing(key, key, ring.get_previous_keys());
-        std::ranges::fill(peers[index], PeerKeyStatus{});
-      } else if (random.draw_bernoulli(0.2) && !ring.is_newest_key(key)) {
+      } else if (random.draw_bernoulli(0.2)) {
         ring.begin_rotation(key, key);
-        for (PeerKeyStatus& peer : peers[index]) peer.confirmed.reset();
-      } else if (random.draw_bernoulli(0.5)) {
-        const wire::KeyStatus status = rings[(index + 1 + offset) % machine_count].get_status();
-        peers[index][offset] = {status, status};
-      } else {
-        ring.advance_rotation(peers[index], now += 1s);
+      } else if (random.draw_bernoulli(0.4)) {
+        *status.mutable_keys() = ring.get_status();
+        *status.mutable_applied_versions() =
+            specification::encode_versions({0, 0, ring.get_phase().version()});
+      } else if (random.draw_bernoulli(0.7)) {
+        ring.follow_phase(part, 0s);
+      } else if (const std::optional<wire::KeyPhase> next =
+                     get_next_action({{0, 0, part.version()},
+                                      layout,
+                                      network,
+                                      specification::decode_key_phase(part)},
+                                     observation)
+                         .key_phase) {
+        part = make_phase_part(*next, part.version() + 1);
       }
     };
-    for (int step = 0; step < 2000; ++step) {
+    for (int step = 0; step < 2500; ++step) {
       // Few values, so that the operator also returns to earlier keys.
       if (step < 1700 && random.draw_bernoulli(0.04)) key[0] = 1 + random.draw_index(3);
       run_step();

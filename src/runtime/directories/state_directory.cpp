@@ -18,6 +18,7 @@
 #include "runtime/service/scenario_edits.hpp"
 #include "scenario/fault_arguments.hpp"
 #include "scenario/utc_time.hpp"
+#include "specification/parts.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -41,6 +42,21 @@ fs::path get_first_start_marker_path(const fs::path& root, const HostOptions& ho
 
 bool is_launcher_running(const fs::path& root) { return is_file_locked(get_lock_path(root)); }
 
+FileDescriptor lock_state_directory(const fs::path& root) {
+  std::error_code error;
+  if (fs::exists(root / backup_manifest_name, error)) {
+    throw InputError(fmt::format("--state {} is a backup; use `skylease restore`", root.string()));
+  }
+  if (fs::create_directories(root, error); error) {
+    throw InputError(fmt::format("--state {}: {}", root.string(), error.message()));
+  }
+  FileDescriptor lock = try_lock_file(get_lock_path(root));
+  if (lock.get() < 0) {
+    throw InputError(fmt::format("--state {}: the cluster is already running", root.string()));
+  }
+  return lock;
+}
+
 fs::path get_state_path(const fs::path& root) {
   return ClusterDirectory(root).get_cluster_path() / state_name;
 }
@@ -55,6 +71,15 @@ wire::ServiceState read_state(const fs::path& path) {
   return state;
 }
 
+void reassign_state(const std::string& host_name, wire::ServiceState& state) {
+  // It gets no upgrade, because the registry can exist, and its replicas have then lost their logs.
+  state.set_version(state_version);
+  state.set_host_name(host_name);
+  state.clear_drained_node_keys();
+  state.clear_is_restored();
+  state.clear_min_term();
+}
+
 Term get_term_bound(Time now) { return (now + startup_duration + 1s).count(); }
 
 StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_path,
@@ -66,16 +91,7 @@ StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_pa
     throw InputError(fmt::format("--state {} holds no cluster; a first start needs a scenario file",
                                  root.string()));
   }
-  if (fs::exists(root / backup_manifest_name, error)) {
-    throw InputError(fmt::format("--state {} is a backup; use `skylease restore`", root.string()));
-  }
-  if (fs::create_directories(root, error); error) {
-    throw InputError(fmt::format("--state {}: {}", root.string(), error.message()));
-  }
-  lock_ = try_lock_file(get_lock_path(root));
-  if (lock_.get() < 0) {
-    throw InputError(fmt::format("--state {}: the cluster is already running", root.string()));
-  }
+  lock_ = lock_state_directory(root);
   if (host) first_start_marker_path_ = get_first_start_marker_path(root, *host);
   if (fs::exists(state_path)) {
     state_ = read_state(state_path);
@@ -170,7 +186,9 @@ void StateDirectory::reject_edits(const fs::path& path) const {
 }
 
 Scenario StateDirectory::read_scenario() const {
-  return deserialize_scenario(directory_.read_serialized_scenario());
+  Scenario scenario = deserialize_scenario(directory_.read_serialized_scenario());
+  specification::assign_initial_versions(scenario);
+  return scenario;
 }
 
 void StateDirectory::store_scenario(const Scenario& scenario) const {
@@ -281,14 +299,19 @@ NodeSet StateDirectory::get_drained_nodes() const {
   return nodes;
 }
 
-void StateDirectory::record_drains(const NodeSet& nodes, bool is_drained,
-                                   const std::function<void()>& poll_events) {
-  NodeSet drained = get_drained_nodes();
-  drained.insert(nodes.begin(), nodes.end());
+void StateDirectory::forget_drains(const NodeSet& nodes) {
+  const NodeSet drained = get_drained_nodes();
   state_.clear_drained_node_keys();
   for (const NodeAddress node : drained) {
-    if (is_drained || !nodes.contains(node)) state_.add_drained_node_keys(to_filter_key(node));
+    if (!nodes.contains(node)) state_.add_drained_node_keys(to_filter_key(node));
   }
+}
+
+void StateDirectory::record_drains(const NodeSet& nodes, bool is_drained,
+                                   const std::function<void()>& poll_events) {
+  forget_drains(nodes);
+  for (const NodeAddress node : is_drained ? nodes : NodeSet())
+    state_.add_drained_node_keys(to_filter_key(node));
   write_state();
   const auto deadline = std::chrono::steady_clock::now() + drain_write_timeout;
   while (true) {

@@ -26,9 +26,15 @@ inline constexpr const char* operation_lock_name = "operation.lock";
 /// Whether a launcher is using the state directory `root`.
 bool is_launcher_running(const std::filesystem::path& root);
 
+/// Creates `root` if needed. Throws InputError if it is a backup, or a launcher is using it.
+FileDescriptor lock_state_directory(const std::filesystem::path& root);
+
 std::filesystem::path get_state_path(const std::filesystem::path& root);
 /// Throws InputError if the file is missing, damaged or of a newer version.
 wire::ServiceState read_state(const std::filesystem::path& path);
+
+/// Makes another machine's `state` that of `host_name`, whose disks are empty.
+void reassign_state(const std::string& host_name, wire::ServiceState& state);
 
 /// Exceeds every term of the cluster so far, whichever disks are lost: an election takes more
 /// microseconds than it adds to the term.
@@ -48,7 +54,8 @@ class StateDirectory {
   /// Throws InputError if `path` or its input files were edited, other than to match an `apply`.
   void check_scenario_file(const std::filesystem::path& path);
 
-  /// Includes the changes that `store_scenario` has made, and has an unlimited duration.
+  /// Includes the changes that `store_scenario` has made, and has versions and an unlimited
+  /// duration.
   Scenario read_scenario() const;
   /// Returns once the scenario is durable.
   void store_scenario(const Scenario& scenario) const;
@@ -95,6 +102,8 @@ class StateDirectory {
   /// `poll_events` repeatedly while it waits.
   void record_drains(
       const NodeSet& nodes, bool is_drained, const std::function<void()>& poll_events = [] {});
+  /// Stored with the next `record_time`.
+  void forget_drains(const NodeSet& nodes);
   /// Records in the background that the cluster has reached `time`.
   void record_time(Time time);
   void wait_until_synced() { writer_->wait_until_idle(); }

@@ -27,10 +27,10 @@ HostChannel::HostChannel(asio::io_context& io, const RunClock& clock, const File
       clock_samples_(endpoints_.size()),
       heartbeats_(endpoints_.size()),
       probe_timer_(io, clock, [this] { return send_clock_probes(); }) {
-  set_keys({&run_key, 1}, {});
+  set_keys({run_key, {}});
   socket_.non_blocking(true);
   receive_messages();
-  if (own_index_ != unknown_index) probe_timer_.schedule_call(clock_.get_time());
+  probe_timer_.schedule_call(clock_.get_time());
 }
 
 void HostChannel::send_observation(std::size_t host_index, const wire::Observation& observation) {
@@ -39,45 +39,13 @@ void HostChannel::send_observation(std::size_t host_index, const wire::Observati
   send_message(host_index, std::move(message));
 }
 
-void HostChannel::set_keys(std::span<const Key> run_keys, wire::KeyStatus status) {
+void HostChannel::set_keys(const KeyRing& keys) {
   keys_.clear();
   pending_key_.reset();
-  for (const Key& run_key : run_keys) {
+  for (const Key& run_key : keys.list_run_keys()) {
     keys_.push_back(derive_key(run_key, "launchers"));
-    if (keys_.size() > 1 && compute_key_id(run_key) == status.key_id()) pending_key_ = keys_.back();
+    if (keys_.size() > 1 && run_key == keys.get_newest_key()) pending_key_ = keys_.back();
   }
-  if (status.key_id() != own_key_status_.key_id()) {
-    key_change_us_ = read_monotonic_us();
-    for (auto& [host_index, peer] : key_statuses_) peer.confirmed.reset();
-  }
-  own_key_status_ = std::move(status);
-}
-
-void HostChannel::broadcast_gossip(const wire::LayoutGossip& gossip) {
-  for (std::size_t index = 0; index < endpoints_.size(); ++index) {
-    if (index != own_index_) send_gossip_request(index, gossip);
-  }
-}
-
-void HostChannel::send_gossip_request(std::size_t host_index, wire::LayoutGossip gossip) {
-  const asio::ip::udp::endpoint endpoint = socket_.local_endpoint();
-  gossip.set_reply_ipv4_address(endpoint.address().to_v4().to_uint());
-  gossip.set_reply_port(endpoint.port());
-  send_gossip(host_index, gossip);
-}
-
-void HostChannel::send_gossip(std::size_t host_index, const wire::LayoutGossip& gossip) {
-  wire::HostMessage message;
-  *message.mutable_layout() = gossip;
-  if (host_index < endpoints_.size()) send_message(host_index, std::move(message));
-}
-
-void HostChannel::reply_to_gossip(const wire::LayoutGossip& request,
-                                  const wire::LayoutGossip& reply) {
-  wire::HostMessage message;
-  *message.mutable_layout() = reply;
-  send_to_endpoint({request.reply_ipv4_address(), static_cast<std::uint16_t>(request.reply_port())},
-                   std::move(message));
 }
 
 void HostChannel::add_hosts(std::vector<Endpoint> endpoints) {
@@ -90,18 +58,14 @@ void HostChannel::add_hosts(std::vector<Endpoint> endpoints) {
 std::string HostChannel::seal_message(wire::HostMessage message, const Key& key) {
   message.set_version(message_version);
   message.set_sender_host_index(own_index_);
-  *message.mutable_key_status() = own_key_status_;
   std::string bytes = std::string(message_marker) + message.SerializeAsString();
   cipher_.seal_message(key, bytes, message_marker.size());
   return bytes;
 }
 
-void HostChannel::send_message(std::size_t host_index, wire::HostMessage message) {
-  send_to_endpoint(endpoints_[host_index], std::move(message));
-}
-
 /// A machine with an empty or old directory shares only the key file's key with the others.
-void HostChannel::send_to_endpoint(Endpoint endpoint, wire::HostMessage message) {
+void HostChannel::send_message(std::size_t host_index, wire::HostMessage message) {
+  const Endpoint endpoint = endpoints_[host_index];
   if (pending_key_ && !message.has_observation())
     send_packet({endpoint, seal_message(message, *pending_key_)});
   send_packet({endpoint, seal_message(std::move(message), keys_.front())});
@@ -139,9 +103,7 @@ void HostChannel::handle_datagram(std::string_view bytes) {
     return;
   }
   const std::size_t sender = message.sender_host_index();
-  if (sender < endpoints_.size()) key_statuses_[sender].latest = message.key_status();
-  if (message.has_layout() && gossip_handler_) return gossip_handler_(sender, message.layout());
-  if (message.has_layout() || sender >= endpoints_.size() || own_index_ == unknown_index) return;
+  if (sender >= endpoints_.size()) return;
   const Time now = clock_.get_time();
   if (message.has_observation()) {
     handler_(sender, message.observation());
@@ -153,21 +115,10 @@ void HostChannel::handle_datagram(std::string_view bytes) {
       message.mutable_clock_probe()->set_heartbeat_us(time->count());
     send_message(sender, std::move(message));
   } else {
-    confirm_key_status(message);
     merge_heartbeat(own_index_, message.clock_probe());
     add_clock_sample(sender, message.clock_probe());
     if (bundling_) update_bundle_size(sender, message.clock_probe());
   }
-}
-
-void HostChannel::confirm_key_status(const wire::HostMessage& response) {
-  std::int64_t& confirmed_us = confirmed_request_us_[response.sender_host_index()];
-  const std::int64_t request_us = response.clock_probe().request_us();
-  // A request from before a reboot can be ahead of the monotonic clock.
-  if (request_us <= std::max(confirmed_us, key_change_us_) || request_us > read_monotonic_us())
-    return;
-  confirmed_us = request_us;
-  key_statuses_[response.sender_host_index()].confirmed = response.key_status();
 }
 
 void HostChannel::merge_heartbeat(std::size_t host_index, const wire::ClockProbe& probe) {
@@ -225,13 +176,12 @@ std::optional<ClockEstimate> HostChannel::get_clock_estimate(std::size_t host_in
   return ClockEstimate{clock_.to_instant(Time::zero()) - sample->origin, sample->round_trip};
 }
 
-/// Probes the first host, those that have not answered yet, and one other in turn. In a key
-/// rotation, it probes all.
+/// Probes the first host, those that have not answered yet, and one other in turn.
 Time HostChannel::send_clock_probes() {
   probed_index_ = (probed_index_ + 1) % endpoints_.size();
   for (std::size_t host_index = 0; host_index < endpoints_.size(); ++host_index) {
-    const bool is_due = host_index == 0 || host_index == probed_index_ ||
-                        !clock_samples_[host_index] || keys_.size() > 1;
+    const bool is_due =
+        host_index == 0 || host_index == probed_index_ || !clock_samples_[host_index];
     if (host_index != own_index_ && is_due) send_message(host_index, make_clock_probe());
   }
   return clock_.get_time() + probe_interval;

@@ -25,11 +25,6 @@ class HostChannel {
  public:
   using ObservationHandler = std::function<void(std::size_t host_index, const wire::Observation&)>;
 
-  using GossipHandler = std::function<void(std::size_t host_index, const wire::LayoutGossip&)>;
-
-  /// The `own_index` of a launcher that does not know its index yet. It sends no clock probes.
-  static constexpr std::size_t unknown_index = UINT32_MAX;
-
   /// `endpoints` has one entry per host. `socket` is bound to the entry `own_index`. The channel
   /// probes the bundle sizes for `bundling`, unless that is null.
   HostChannel(asio::io_context& io, const RunClock& clock, const FileDescriptor& socket,
@@ -40,17 +35,7 @@ class HostChannel {
   void set_observation_handler(ObservationHandler handler) { handler_ = std::move(handler); }
   void send_observation(std::size_t host_index, const wire::Observation& observation);
 
-  /// The first of `run_keys` signs. Every later message carries `status`.
-  void set_keys(std::span<const Key> run_keys, wire::KeyStatus status);
-  const PeerKeyStatus& get_key_status(std::size_t host_index) { return key_statuses_[host_index]; }
-  void set_gossip_handler(GossipHandler handler) { gossip_handler_ = std::move(handler); }
-  /// Sends `gossip` to all other hosts, and asks for their replies.
-  void broadcast_gossip(const wire::LayoutGossip& gossip);
-  /// As `broadcast_gossip`, to one host.
-  void send_gossip_request(std::size_t host_index, wire::LayoutGossip gossip);
-  /// Asks for no reply, and ignores an unknown `host_index`.
-  void send_gossip(std::size_t host_index, const wire::LayoutGossip& gossip);
-  void reply_to_gossip(const wire::LayoutGossip& request, const wire::LayoutGossip& reply);
+  void set_keys(const KeyRing& keys);
 
   /// `endpoints` starts with the present ones.
   void add_hosts(std::vector<Endpoint> endpoints);
@@ -77,9 +62,7 @@ class HostChannel {
   void update_bundle_size(std::size_t host_index, const wire::ClockProbe& response);
   std::int64_t read_monotonic_us() const;
   wire::HostMessage make_clock_probe() const;
-  void confirm_key_status(const wire::HostMessage& response);
   std::string seal_message(wire::HostMessage message, const Key& key);
-  void send_to_endpoint(Endpoint endpoint, wire::HostMessage message);
   void send_message(std::size_t host_index, wire::HostMessage message);
   void send_packet(const OutgoingDatagram& packet);
   void receive_messages();
@@ -92,15 +75,9 @@ class HostChannel {
   std::size_t own_index_;
   std::vector<Key> keys_;
   Cipher cipher_;
-  wire::KeyStatus own_key_status_;
   std::optional<Key> pending_key_;  ///< The newest key, unless it signs.
-  std::map<std::size_t, PeerKeyStatus> key_statuses_;
-  /// Only the response to a probe with a higher `request_us` confirms a key status.
-  std::int64_t key_change_us_ = 0;
-  std::map<std::size_t, std::int64_t> confirmed_request_us_;  ///< By host index.
   HostBundling* bundling_;
   ObservationHandler handler_;
-  GossipHandler gossip_handler_;
   std::vector<char> receive_buffer_;
   std::vector<std::optional<ClockSample>> clock_samples_;
   std::vector<std::optional<Time>> heartbeats_;

@@ -16,16 +16,6 @@ void FaultExecutor::start_node(NodeAddress node) {
   supervisor_.send_command(node, command);
 }
 
-void FaultExecutor::drain_replicas() {
-  NodeSet replicas;
-  for (const NodeAddress node : supervisor_.list_nodes()) {
-    if (is_replica(node.role) && std::ranges::count(schedule_.list_actions(node), "drain") == 0)
-      replicas.insert(node);
-  }
-  if (!replicas.empty())
-    schedule_.inject_fault({.action = FaultAction::drain}, replicas, clock_.get_time());
-}
-
 void FaultExecutor::execute_steps(Time time, const DiskReplacements& replacements) {
   while (schedule_.get_next_time() <= time) {
     const Time now = clock_.get_time();

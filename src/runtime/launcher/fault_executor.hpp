@@ -28,8 +28,6 @@ class FaultExecutor {
   void start_node(NodeAddress node);
   /// Spawns and starts a node that has no process.
   void restart_node(NodeAddress node);
-  /// Drains the local replicas that are not drained yet.
-  void drain_replicas();
   /// Executes the steps that are scheduled up to `time`. A node in `replacements` gets that
   /// instead of an erasure of its disk.
   void execute_steps(Time time, const DiskReplacements& replacements = {});

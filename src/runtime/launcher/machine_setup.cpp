@@ -108,11 +108,15 @@ bool needs_socket(const Deployment& deployment, NodeAddress node, const HostSetu
          !(placement && deployment.network.get_controller(*placement).is_removed);
 }
 
+void require_node_files(std::size_t node_count) {
+  constexpr std::size_t spare_file_count = 64;
+  require_open_file_limit(2 * node_count + spare_file_count);
+}
+
 /// Replaces each port 0 in `endpoints` with the port that the kernel chose.
 SocketMap bind_node_sockets(const std::vector<NodeAddress>& nodes, EndpointMap& endpoints,
                             const LaunchOptions& options, MachineSetup& setup) {
-  constexpr std::size_t spare_file_count = 64;
-  require_open_file_limit(2 * (setup.local_node_count + nodes.size()) + spare_file_count);
+  require_node_files(setup.local_node_count + nodes.size());
   SocketMap sockets;
   const ClusterDirectory directory(options.output_directory);
   for (const NodeAddress node : nodes) {
@@ -177,6 +181,7 @@ EndpointMap set_up_host(const Deployment& deployment, const LaunchOptions& optio
   const std::string scenario = options.state ? options.state->get_scenario_digest()
                                              : serialize_scenario(deployment.scenario);
   setup.run_key = derive_run_key(options, scenario);
+  host.contact_key = read_contact_key(*options.host);
   const std::string run_identity =
       fmt::format("1:{:02x}", fmt::join(derive_key(setup.run_key, "identity"), ""));
 
@@ -257,6 +262,10 @@ Key derive_run_key(const LaunchOptions& options, std::string_view scenario) {
                     format_run_key_context(options, scenario));
 }
 
+Key read_contact_key(const HostOptions& host) {
+  return derive_key(read_key_file(host.key_file), "first contact");
+}
+
 KeyRing load_host_keys(const LaunchOptions& options) {
   wire::PreviousKeys stored = ClusterDirectory(options.output_directory).read_previous_keys();
   const auto make_key_ring = [&] {
@@ -297,7 +306,8 @@ MachineSetup set_up_machine(const Deployment& deployment, const LaunchOptions& o
   directory.write_world(deployment.scenario);
   std::vector<NodeAddress> local_nodes;
   for (const auto& [node, socket] : setup.sockets) local_nodes.push_back(node);
-  write_peer_files(deployment, options, setup, local_nodes);
+  write_peer_files(directory, make_machine_config(deployment, options, setup), setup.keys,
+                   local_nodes, deployment.nodes);
   warn_about_socket_buffers(deployment.network);
   return setup;
 }
@@ -332,6 +342,14 @@ SocketMap bind_added_nodes(const Deployment& deployment, const LaunchOptions& op
   return sockets;
 }
 
+void check_added_nodes(const Deployment& deployment, const MachineSetup& setup) {
+  require_node_files(setup.local_node_count +
+                     std::ranges::count_if(deployment.nodes, [&](NodeAddress node) {
+                       return !setup.endpoints.contains(node) &&
+                              (!setup.host || needs_socket(deployment, node, *setup.host));
+                     }));
+}
+
 wire::ClusterConfig make_machine_config(const Deployment& deployment, const LaunchOptions& options,
                                         const MachineSetup& setup) {
   wire::ClusterConfig config =
@@ -343,13 +361,12 @@ wire::ClusterConfig make_machine_config(const Deployment& deployment, const Laun
   return config;
 }
 
-void write_peer_files(const Deployment& deployment, const LaunchOptions& options,
-                      const MachineSetup& setup, const std::vector<NodeAddress>& local_nodes) {
-  const ClusterDirectory directory(options.output_directory);
-  directory.write_config(make_machine_config(deployment, options, setup));
-  for (const NodeAddress node : local_nodes) {
-    directory.write_credential(node, setup.keys.make_credential(node, deployment.nodes));
-  }
+void write_peer_files(const ClusterDirectory& directory, const wire::ClusterConfig& config,
+                      const KeyRing& keys, std::span<const NodeAddress> local_nodes,
+                      std::span<const NodeAddress> peers) {
+  directory.write_config(config);
+  for (const NodeAddress node : local_nodes)
+    directory.write_credential(node, keys.make_credential(node, peers));
 }
 
 }  // namespace skylease::runtime

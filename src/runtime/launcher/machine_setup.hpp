@@ -15,6 +15,7 @@ namespace skylease::runtime {
 struct HostSetup {
   std::size_t host_index = 0;
   std::vector<Endpoint> launcher_endpoints;  ///< By host index.
+  Key contact_key{};  ///< Of the newest key file; see runtime/service/first_contact.hpp.
   FileDescriptor launcher_socket;
   std::unique_ptr<LauncherJournal> journal;
   LauncherHistory history;
@@ -41,18 +42,24 @@ std::vector<Endpoint> list_launcher_endpoints(
 
 /// Reads the key file of `options.host`. `scenario` identifies the scenario.
 Key derive_run_key(const LaunchOptions& options, std::string_view scenario);
+/// Unlike a run key, it depends only on the key file.
+Key read_contact_key(const HostOptions& host);
 inline Key derive_token_key(const Key& run_key) { return derive_key(run_key, "admission tokens"); }
 /// Returns the keys of a state directory with `--host`. The key file has the newest one.
 KeyRing load_host_keys(const LaunchOptions& options);
 /// Binds this machine's sockets, and then writes the files that its nodes read.
 MachineSetup set_up_machine(const Deployment& deployment, const LaunchOptions& options);
 /// Adds the nodes that `deployment` has gained to `setup`, and returns the local ones' sockets.
+/// Has no effect if it throws.
 SocketMap bind_added_nodes(const Deployment& deployment, const LaunchOptions& options,
                            MachineSetup& setup);
+/// Throws InputError if this machine cannot open the sockets that `bind_added_nodes` needs.
+void check_added_nodes(const Deployment& deployment, const MachineSetup& setup);
 wire::ClusterConfig make_machine_config(const Deployment& deployment, const LaunchOptions& options,
                                         const MachineSetup& setup);
-/// Writes the endpoints of all nodes and the keys of `local_nodes`.
-void write_peer_files(const Deployment& deployment, const LaunchOptions& options,
-                      const MachineSetup& setup, const std::vector<NodeAddress>& local_nodes);
+/// Writes `config`, and the keys that `local_nodes` share with `peers`.
+void write_peer_files(const ClusterDirectory& directory, const wire::ClusterConfig& config,
+                      const KeyRing& keys, std::span<const NodeAddress> local_nodes,
+                      std::span<const NodeAddress> peers);
 
 }  // namespace skylease::runtime

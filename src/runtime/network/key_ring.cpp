@@ -4,21 +4,12 @@
 #include <limits>
 
 #include "protocol/token.hpp"
+#include "specification/parts.hpp"
 
 namespace skylease::runtime {
-namespace {
 
-/// Datagrams that were signed with an old key arrive within this time.
-constexpr Duration old_key_grace_period = 2s;
-
-bool uses_key(const wire::KeyStatus& status, const std::string& key_id) {
-  return status.key_id() == key_id || status.signing_key_id() == key_id;
-}
-
-}  // namespace
-
-std::string compute_key_id(const Key& run_key) {
-  return compute_digest(std::string(run_key.begin(), run_key.end()));
+std::string KeyRing::Entry::compute_id() const {
+  return compute_digest(std::string(token_key.begin(), token_key.end()));
 }
 
 KeyRing::KeyRing(const Key& run_key, const Key& token_key, const wire::PreviousKeys& previous)
@@ -33,11 +24,17 @@ KeyRing::KeyRing(const Key& run_key, const Key& token_key, const wire::PreviousK
   std::ranges::for_each(previous.entries(), add_entry);
   if (!previous.run_key().empty()) add_entry(previous);
   begin_rotation(run_key, token_key);
-  if (previous.has_switched()) switch_keys();
+  if (previous.has_switched()) std::swap(entries_.front(), entries_.back());
+  phase_.ParseFromString(previous.phase());
+}
+
+bool KeyRing::has_recently_rotated(Time now) const {
+  return std::ranges::any_of(expiring_token_keys_,
+                             [&](const auto& key) { return key.end_epoch() > get_epoch(now); });
 }
 
 bool KeyRing::accepts_key(const std::string& key_id) const {
-  return std::ranges::count(list_run_keys(), key_id, compute_key_id) > 0;
+  return std::ranges::count(entries_, key_id, &Entry::compute_id) > 0;
 }
 
 wire::PreviousKeys KeyRing::get_previous_keys() const {
@@ -49,13 +46,15 @@ wire::PreviousKeys KeyRing::get_previous_keys() const {
   }
   keys.mutable_expiring_token_keys()->Add(expiring_token_keys_.begin(), expiring_token_keys_.end());
   keys.set_run_key_context(run_key_context_);
+  keys.set_phase(phase_.SerializeAsString());
   return keys;
 }
 
 wire::KeyStatus KeyRing::get_status() const {
   wire::KeyStatus status;
-  status.set_key_id(compute_key_id(newest_.run_key));
-  status.set_signing_key_id(compute_key_id(entries_.front().run_key));
+  status.set_newest_id(newest_.compute_id());
+  status.set_signing_id(entries_.front().compute_id());
+  for (const Entry& entry : entries_) status.add_accepted_ids(entry.compute_id());
   return status;
 }
 
@@ -86,62 +85,28 @@ wire::Credential KeyRing::make_credential(NodeAddress node,
 
 void KeyRing::begin_rotation(const Key& run_key, const Key& token_key) {
   newest_ = {run_key, token_key};
-  unused_entries_.clear();
-  // Without a key file, each start pairs the stored token key with another run key.
   const auto found = std::ranges::find(entries_, token_key, &Entry::token_key);
   (found == entries_.end() ? entries_.emplace_back() : *found) = newest_;
 }
 
-bool KeyRing::advance_rotation(std::span<const PeerKeyStatus> peers, Time now) {
-  if (!has_switched() && can_switch(peers)) {
-    switch_keys();
-    return true;
-  }
-  const std::vector<Entry> unused = list_unused_entries(peers);
-  if (std::exchange(unused_entries_, unused) != unused) drop_time_ = now + old_key_grace_period;
-  if (unused.empty() || now < drop_time_) return false;
-  finish_rotation(now, peers);
-  return true;
-}
-
-bool KeyRing::can_switch(std::span<const PeerKeyStatus> peers) const {
-  const wire::KeyStatus own = get_status();
-  bool is_unanimous = true;
-  // A machine from an old backup has missed the rotation, and must not wait for one that is down.
-  bool has_switched_peer = false;
-  for (const auto& [latest, confirmed] : peers) {
-    if (latest && !uses_key(*latest, own.key_id())) return false;
-    is_unanimous &= confirmed && confirmed->key_id() == own.key_id();
-    has_switched_peer |= confirmed && confirmed->signing_key_id() == own.key_id() &&
-                         !uses_key(*confirmed, own.signing_key_id());
-  }
-  return is_unanimous || has_switched_peer;
-}
-
-void KeyRing::switch_keys() {
-  std::iter_swap(entries_.begin(), std::ranges::find(entries_, newest_));
-}
-
-std::vector<KeyRing::Entry> KeyRing::list_unused_entries(
-    std::span<const PeerKeyStatus> peers) const {
-  std::vector<Entry> unused(entries_.begin() + 1, entries_.end());
-  std::erase_if(unused, [&](const Entry& entry) {
-    return entry == newest_ || std::ranges::any_of(peers, [&](const PeerKeyStatus& peer) {
-             return !peer.confirmed || uses_key(*peer.confirmed, compute_key_id(entry.run_key));
-           });
-  });
-  return unused;
-}
-
-void KeyRing::finish_rotation(Time now, std::span<const PeerKeyStatus> peers) {
-  std::erase_if(expiring_token_keys_,
-                [&](const auto& key) { return key.end_epoch() <= get_epoch(now); });
-  for (const Entry& entry : list_unused_entries(peers)) {
+bool KeyRing::follow_phase(const wire::SpecificationPart& part, Time now) {
+  phase_ = part;
+  const wire::KeyPhase phase = specification::decode_key_phase(part);
+  const std::vector<Entry> previous = entries_;
+  const auto signing = std::ranges::find(entries_, phase.signing_id(), &Entry::compute_id);
+  if (signing != entries_.end()) std::iter_swap(entries_.begin(), signing);
+  for (const Entry& entry : previous) {
+    if (entry == newest_ || entry == entries_.front() ||
+        std::ranges::count(phase.obsolete_ids(), entry.compute_id()) == 0)
+      continue;
+    std::erase_if(expiring_token_keys_,
+                  [&](const auto& key) { return key.end_epoch() <= get_epoch(now); });
     wire::SecondaryTokenKey& expiring = expiring_token_keys_.emplace_back();
     expiring.set_key(entry.token_key.data(), key_bytes);
     expiring.set_end_epoch(get_epoch(now + token_lifetime));
     std::erase(entries_, entry);
   }
+  return entries_ != previous;
 }
 
 void load_token_keys(const wire::Credential& credential, Node& node) {

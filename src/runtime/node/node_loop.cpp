@@ -78,6 +78,7 @@ void add_shortfalls(const Node& node, wire::NodeAnswer& answer) {
 bool can_answer_query(Role role, const wire::NodeQuery& query) {
   if (query.has_ledger()) return role == Role::controller;
   if (query.has_layout()) return is_replica(role);
+  if (query.has_specification()) return role == Role::api_agent;
   if (query.has_host()) return role == Role::terminal_host || role == Role::api_agent;
   return role == Role::terminal_host || !query.has_population_index();
 }
@@ -316,6 +317,13 @@ void NodeLoop::handle_query(Node& node, const wire::NodeQuery& query, std::uint6
     event.mutable_answer();
     return resources_.launcher->send_message(event);
   }
+  if (query.has_specification()) {
+    return dynamic_cast<ApiAgent&>(node).forward_specification_call(
+        query.specification(), [this, event](const std::string& reply) mutable {
+          event.mutable_answer()->set_specification(reply);
+          resources_.launcher->send_message(event);
+        });
+  }
   if (!query.has_host()) {
     *event.mutable_answer() = answer_query(node, query);
     return resources_.launcher->send_message(event);
@@ -364,7 +372,6 @@ wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query
   metrics.merge(resources_.transport.get_counters().to_metrics());
   metrics["cpu_seconds_total"] = to_seconds(read_cpu_time(::getpid()));
   metrics["draining"] = is_draining_;
-  answer.set_network_revision(resources_.network.revision);
   metrics["history_failing"] = resources_.history.is_failing();
   metrics["loop_iterations_total"] = iteration_count_;
   metrics["loop_shortage_polls_total"] = shortage_poll_count_;

@@ -85,6 +85,14 @@ ElementCatalog add_files(ElementCatalog catalog, const ElementFiles& files) {
   return catalog;
 }
 
+ElementCatalog add_encoded_files(ElementCatalog catalog, std::string_view encoded_files) {
+  ElementCatalog added = nlohmann::json::parse(encoded_files);
+  catalog.catalog_ids.merge(added.catalog_ids);
+  catalog.file_digests.merge(added.file_digests);
+  catalog.record_digests.merge(added.record_digests);
+  return catalog;
+}
+
 void store_catalog(const ClusterDirectory& directory, const ElementCatalog& catalog) {
   store_private_file(get_catalog_path(directory), nlohmann::json(catalog).dump());
 }
@@ -146,17 +154,20 @@ std::string read_encoded_catalog(const ClusterDirectory& directory) try {
   const std::optional<ElementCatalog> catalog = read_catalog(directory);
   return catalog ? nlohmann::json(*catalog).dump() : "";
 } catch (const InputError&) {
-  return "";  // `up` and `apply` report a damaged catalogue.
+  return "";  // `up` reports a damaged catalogue.
+}
+
+std::string merge_element_catalogs(std::string_view encoded_catalog,
+                                   std::string_view encoded_files) {
+  ElementCatalog catalog;
+  if (!encoded_catalog.empty()) catalog = nlohmann::json::parse(encoded_catalog);
+  return nlohmann::json(add_encoded_files(std::move(catalog), encoded_files)).dump();
 }
 
 void extend_element_catalog(const ClusterDirectory& directory, std::string_view encoded_files) {
   const std::optional<ElementCatalog> catalog = read_catalog(directory);
   if (!catalog) return;
-  ElementCatalog added = nlohmann::json::parse(encoded_files);
-  ElementCatalog extended = *catalog;
-  extended.catalog_ids.merge(added.catalog_ids);
-  extended.file_digests.merge(added.file_digests);
-  extended.record_digests.merge(added.record_digests);
+  const ElementCatalog extended = add_encoded_files(*catalog, encoded_files);
   if (extended != *catalog) store_catalog(directory, extended);
 }
 

@@ -20,6 +20,9 @@ void create_element_catalog(const ClusterDirectory& directory,
 std::string encode_element_files(const ElementFiles& files);
 /// Returns the stored catalogue in the same form, or an empty string if there is none.
 std::string read_encoded_catalog(const ClusterDirectory& directory);
+/// Returns the union of two results of these functions.
+std::string merge_element_catalogs(std::string_view encoded_catalog,
+                                   std::string_view encoded_files);
 /// Records the files of an `apply`. This and `find_catalog_edit` do nothing in a directory that an
 /// earlier version created without a catalogue.
 void extend_element_catalog(const ClusterDirectory& directory, std::string_view encoded_files);

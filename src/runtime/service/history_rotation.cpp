@@ -135,7 +135,8 @@ RunSummary Service::describe_segment() const {
 }
 
 void Service::write_checkpoint() {
-  if (!rotation_ && segment_start_ && is_segment_intact_ && is_scenario_stored_)
+  if (!rotation_ && segment_start_ && is_segment_intact_ &&
+      deployer_.get_writer().is_scenario_stored())
     segments_.write_checkpoint(describe_segment());
 }
 
@@ -157,7 +158,9 @@ RunSummary Service::summarize_segment() {
 void Service::finish_segment(std::uint64_t number, const RunSummary& summary, bool is_complete) {
   run_step("finish a history segment", [&] {
     // The segment would be checked against the stored scenario.
-    if (is_complete && is_scenario_stored_)
+    NodeFileWriter& writer = deployer_.get_writer();
+    writer.wait_until_idle();
+    if (is_complete && writer.is_scenario_stored())
       return run_disk_task([&] { segments_.complete_segment(number, summary); });
     // The next complete segment reports the first failure instead.
     if (!summary.invalid_reasons.empty()) segment_failures_ = {summary.invalid_reasons.front()};

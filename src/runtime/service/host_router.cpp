@@ -16,7 +16,11 @@ HostRouter::HostRouter(asio::io_context& io, const Deployment& deployment,
   if (!setup.host) return;
   server_.emplace(
       io, setup.host->launcher_endpoints[setup.host->host_index],
-      [&setup] { return setup.keys.list_run_keys(); },
+      [&setup] {
+        std::vector<Key> keys = setup.keys.list_run_keys();
+        keys.push_back(setup.host->contact_key);
+        return keys;
+      },
       std::bind_front(&OperatorSocket::add_request, &socket));
 }
 

@@ -194,6 +194,9 @@ std::optional<std::string> find_scenario_edit(const std::filesystem::path& path,
   if (has_applied_orbits && !unchanged_parts.contains("satellites"))
     element_edit = find_element_edit(path, stored);
   loaded.revision = stored.revision;
+  loaded.update_epoch = stored.update_epoch;
+  loaded.network_version = stored.network_version;
+  loaded.layout_version = stored.layout_version;
   loaded.run.duration = stored.run.duration;
   set_customer_host_count(loaded, get_customer_host_count(stored));
   // A cluster keeps the frequency plan that was the default at its first start.

@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "runtime/directories/first_start.hpp"
-#include "runtime/service/lost_layout.hpp"
+#include "runtime/service/stored_parts.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -21,8 +21,6 @@ constexpr Duration min_restart_delay = 1s;
 constexpr Duration max_restart_delay = 60s;
 /// Other hosts ask for the observations of a scheduled fault within this time.
 constexpr Duration observation_lifetime = 5s;
-/// A disk task that takes longer counts as failing.
-constexpr Duration stalled_task_duration = 5s;
 
 }  // namespace
 
@@ -32,31 +30,47 @@ Service::Service(Deployment& deployment, const LaunchOptions& options)
       options_(options),
       state_(*options.state),
       segments_(directory_, options.retention),
-      socket_(io_, directory_.get_root()) {
+      socket_(io_, directory_.get_root()),
+      environment_{io_,
+                   clock_,
+                   options,
+                   deployment,
+                   state_,
+                   directory_,
+                   setup_,
+                   supervisor_,
+                   host_channel_.get(),
+                   observer_,
+                   schedule_,
+                   executor_,
+                   progress_,
+                   request_gatherer_,
+                   std::bind_front(&Service::run_disk_task, this)},
+      deployer_(environment_, [this] {
+        if (control_) control_->publish_deployment(deployment_);
+      }) {
   supervisor_.set_answer_annotator(std::bind_front(&Service::add_launcher_state, this));
-  if (host_channel_) host_channel_->set_keys(setup_.keys.list_run_keys(), setup_.keys.get_status());
   if (setup_.host) schedule_.restrict_injected_faults(setup_.host->host_index);
 }
 
 void Service::run_cluster() {
-  publish_element_catalog();
   start_nodes();
-  layout_.start_polling();
+  reporter_.start_reports();
+  peers_.start_exchanges();
   const auto should_stop = [this] { return interrupt_.is_interrupted() || is_stop_requested_; };
   const BackgroundPrinting printing;
   is_serving_ = true;
-  while (!should_stop() && !layout_.has_lost_changes()) {
+  while (!should_stop() && !deployer_.has_diverged()) {
     run_step("handle an event", [this] { wait_for_work(); });
     run_diskless_work();
     run_completions(gatherer_);
     for (const auto& dispatch : std::exchange(disk_requests_, {})) dispatch();
     if (clock_.get_time() >= next_tick_) handle_tick();
     if (!rotation_ && !flush_responders_.empty()) rotate_history();
-    run_step("bring a change into force", [this] { advance_rollout(); });
   }
   is_serving_ = false;
   stop_nodes();
-  if (!should_stop()) throw LostLayoutError();
+  if (!should_stop()) throw DivergedCacheError(reporter_.get_client().get_parts());
 }
 
 /// An exception that left the main loop would stop every node of the machine.
@@ -69,20 +83,28 @@ void Service::run_step(std::string_view description, const std::function<void()>
 void Service::wait_for_work() {
   run_until(io_, std::min(schedule_.get_next_time(), next_tick_) - clock_.get_time(), [this] {
     return interrupt_.is_interrupted() || has_diskless_work() || gatherer_.has_completions() ||
-           !disk_requests_.empty() || can_advance_rollout();
+           !disk_requests_.empty();
   });
 }
 
 bool Service::has_diskless_work() const {
   return !supervisor_.get_failures().empty() || control_->has_tasks() || socket_.has_requests() ||
-         request_gatherer_.has_completions();
+         request_gatherer_.has_completions() || deployer_.has_work() ||
+         deployer_.can_deploy_parts(reporter_.get_client().get_parts());
 }
 
 void Service::run_diskless_work() {
   run_step("restart failed nodes", [this] { restart_failed_nodes(); });
   run_completions(request_gatherer_);
+  run_step("bring a change into force", [this] { deploy_changes(); });
   socket_.answer_requests(std::bind_front(&Service::accept_request, this));
   run_step("execute a fault", [this] { run_due_work(clock_.get_time()); });
+}
+
+void Service::deploy_changes() {
+  deployer_.deploy_parts(reporter_.get_client().get_parts());
+  deployer_.run_work();
+  keys_.confirm_keys();
 }
 
 void Service::run_disk_task(const std::function<void()>& task) {
@@ -94,11 +116,9 @@ void Service::run_disk_task(const std::function<void()>& task) {
     asio::post(io_, [] {});  // Ends the wait below.
   });
   const auto is_complete = [&] { return result.wait_for(0s) == std::future_status::ready; };
-  const Time stall_time = clock_.get_time() + stalled_task_duration;
   while (!is_complete()) {
     run_step("handle an event", [&] {
       const Time now = clock_.get_time();
-      if (now >= stall_time && layout_.has_unapplied_retirement()) executor_.drain_replicas();
       run_until(io_, std::min(schedule_.get_next_time(), now + tick_interval) - now,
                 [&] { return is_complete() || has_diskless_work(); });
     });
@@ -114,7 +134,8 @@ void Service::run_completions(AnswerGatherer& gatherer) {
 
 void Service::start_nodes() {
   if (state_.has_started())
-    remove_retired_nodes(RunClock::from_start_time(state_.get_start_time()).get_time());
+    deployer_.remove_retired_nodes(RunClock::from_start_time(state_.get_start_time()).get_time(),
+                                   /*have_started=*/false);
   if (!setup_.is_first_start && state_.has_incomplete_first_start())
     create_initial_logs(directory_, deployment_.network, supervisor_.list_nodes());
   if (state_.needs_upgrade()) state_.complete_upgrade(supervisor_.list_nodes());
@@ -139,7 +160,11 @@ void Service::start_nodes() {
     clock_ = RunClock::from_start_time(state_.get_start_time());
   }
   if (!state_.has_started()) record_first_start();
-  if (const NodeSet drained = state_.get_drained_nodes(); !drained.empty()) {
+  NodeSet drained;
+  for (const NodeAddress node : state_.get_drained_nodes()) {
+    if (supervisor_.is_local(node)) drained.insert(node);
+  }
+  if (!drained.empty()) {
     // The nodes get the drains with their `start` commands, so these commands are not sent.
     const Time now = clock_.get_time();
     schedule_.inject_fault({.action = FaultAction::drain}, drained, now);
@@ -178,7 +203,7 @@ void Service::stop_nodes() {
   supervisor_.stop_nodes();
   for (const std::string& failure : supervisor_.get_failures())
     progress_.print_timed_line(summary.invalid_reasons.emplace_back(failure));
-  run_step("store the scenario", [this] { store_deployed_scenario(); });
+  run_step("store the scenario", [this] { deployer_.get_writer().flush_files(); });
   const bool has_failed_host = std::ranges::count(supervisor_.get_failed_nodes(),
                                                   Role::terminal_host, &NodeAddress::role) > 0;
   finish_segment(segments_.get_current_number(), summary,
@@ -193,19 +218,13 @@ void Service::handle_tick() {
   const Time now = clock_.get_time();
   next_tick_ = now + (segment_start_ ? tick_interval : starting_tick_interval);
   state_.record_time(now);
-  run_step("query the successors of removed replicas", [this] { confirm_replacements(); });
   run_step("query recovered regions", [this] { complete_recoveries(); });
-  run_step("remove retired nodes", [&] { remove_retired_nodes(now); });
-  run_step("change the layout", [this] { apply_layout_changes(); });
+  run_step("remove retired nodes", [&] { deployer_.remove_retired_nodes(now); });
+  run_step("query restored replicas", [this] { seeder_.seed_replicas(); });
   observer_.discard_observations(now - observation_lifetime);
-  run_step("update the keys", [this] { advance_key_rotation(); });
-  if (rollout_) {
-    rollout_->has_failed = false;
-  } else if (supervisor_.has_file_source()) {
-    run_step("store the network", [this] { flush_deployment(); });
-  }
-  if (!supervisor_.has_file_source())
-    run_step("store the scenario", [this] { store_deployed_scenario(); });
+  run_step("update the keys", [this] {
+    keys_.follow_phase(reporter_.get_client().get_parts()[specification::keys_part]);
+  });
   restart_terminal_hosts(now);
   if (now >= next_rotation_ && !rotation_) rotate_history();
   write_checkpoint();

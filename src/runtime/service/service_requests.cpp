@@ -6,6 +6,7 @@
 #include "core/errors.hpp"
 #include "deployment/nodes.hpp"
 #include "runtime/directories/data_directory.hpp"
+#include "runtime/service/first_contact.hpp"
 #include "runtime/service/minimum_reader.hpp"
 #include "runtime/service/service.hpp"
 #include "scenario/selector_checker.hpp"
@@ -50,6 +51,7 @@ void Service::accept_request(const Json& request, const Responder& respond) {
                                                           "stop"};
   if (diskless_commands.contains(request.at("command").get<std::string>()))
     return dispatch_request(request, respond);
+  if (changes_.handle_request(request, respond) || peers_.handle_request(request, respond)) return;
   if (request["command"] == "read_minimums")
     return read_minimums(deployment_.network, observer_, request, respond);
   if (request["command"] == "restart") return accept_restart(request, respond);
@@ -65,9 +67,10 @@ void Service::accept_request(const Json& request, const Responder& respond) {
 void Service::dispatch_request(const Json& request, const Responder& respond) {
   // These wait for nodes, so they respond in a later iteration of the main loop.
   static const std::map<std::string, void (Service::*)(const Json&, const Responder&)> handlers = {
-      {"describe", &Service::query_cluster},      {"recover", &Service::recover_replicas},
-      {"restart", &Service::restart_nodes},       {"update_network", &Service::update_network},
-      {"await_rollout", &Service::await_rollout}, {"rotate_history", &Service::flush_history}};
+      {"describe", &Service::query_cluster},
+      {"recover", &Service::recover_replicas},
+      {"restart", &Service::restart_nodes},
+      {"rotate_history", &Service::flush_history}};
   observer_.set_step_time(clock_.get_time());
   const auto handler = handlers.find(request.at("command").get<std::string>());
   if (handler == handlers.end()) return respond([&] { return handle_request(request); });
@@ -87,11 +90,8 @@ Json Service::handle_request(const Json& request) {
       {"delete_replaced_disks", &Service::delete_replaced_disks},
       {"rotate_keys", &Service::rotate_keys},
       {"rotate_token", &Service::rotate_token},
-      {"find_newer_network", &Service::find_newer_network},
-      {"describe_scenario", &Service::describe_scenario},
-      {"prepare_layout_change", &Service::prepare_layout_change},
-      {"propose_layout_change", &Service::propose_layout_change},
-      {"describe_unfinished_change", &Service::describe_unfinished_change}};
+      {"read_removed_log", &Service::read_removed_log},
+      {first_contact_command, &Service::answer_first_contact}};
   const std::string command = request.at("command");
   Json result;
   if (command == "stop") {
@@ -157,18 +157,23 @@ Json Service::describe_cluster(const Json& request, const Answers& answers) {
     entry.update(describe_membership(network, node, clock_.get_time()));
   }
   const Time now = clock_.get_time();
-  return {{"scenario", deployment_.scenario.name},
-          {"time_s", to_seconds(now)},
-          {"time", format_utc_time(network.start + std::chrono::floor<std::chrono::seconds>(now))},
-          {"start_us", network.start.time_since_epoch().count()},
-          {"is_resuming", is_resuming},
-          {"is_rotating_keys", setup_.keys.is_rotating() || !are_keys_published_},
-          {"hosts_without_new_key", list_lagging_hosts()},
-          {"host_differences", layout_.list_host_differences()},
-          {"recovering_regions", recovering_regions_},
-          {"write_error", write_error_},
-          {"launcher_pid", ::getpid()},
-          {"nodes", std::move(nodes)}};
+  const wire::ClusterStatus* const status = reporter_.get_client().find_cluster_status(now);
+  const wire::ClusterStatus& cluster = status ? *status : wire::ClusterStatus::default_instance();
+  const bool waits_for_keys =
+      setup_.keys.is_rotating() && cluster.key_id() == setup_.keys.get_status().newest_id();
+  return {
+      {"scenario", deployment_.scenario.name},
+      {"time_s", to_seconds(now)},
+      {"time", format_utc_time(network.start + std::chrono::floor<std::chrono::seconds>(now))},
+      {"start_us", network.start.time_since_epoch().count()},
+      {"is_resuming", is_resuming},
+      {"is_rotating_keys", keys_.is_rotating()},
+      {"hosts_without_new_key", waits_for_keys ? Json(cluster.hosts_without_key()) : Json::array()},
+      {"host_differences", cluster.differences()},
+      {"recovering_regions", recovering_regions_},
+      {"write_error", deployer_.get_writer().get_error()},
+      {"launcher_pid", ::getpid()},
+      {"nodes", std::move(nodes)}};
 }
 
 Json Service::end_drains(const Json& request) {
@@ -219,6 +224,7 @@ void Service::accept_restart(const Json& request, const Responder& respond) {
 }
 
 void Service::probe_disk() {
+  deployer_.get_writer().wait_until_idle();
   run_disk_task([this] {
     try {
       std::filesystem::create_directory(directory_.get_keys_path());  // It exists already.
@@ -315,6 +321,28 @@ Json Service::retire_replicas(const Json& request) {
     });
   }
   return list_names(replicas);
+}
+
+Json Service::rotate_token(const Json& request) {
+  if (!options_.rotate_token) throw InputError("the cluster was started with --no-http");
+  std::filesystem::path path;
+  run_disk_task([&] {
+    path = options_.rotate_token(request.at("is_read_only"), from_seconds(request.at("grace_s")));
+  });
+  return path;
+}
+
+Json Service::rotate_keys(const Json& /*request*/) {
+  keys_.begin_rotation();
+  return {};
+}
+
+Json Service::read_removed_log(const Json& request) { return seeder_.read_removed_log(request); }
+
+Json Service::answer_first_contact(const Json& /*request*/) {
+  Json files;
+  run_disk_task([&] { files = read_cluster_files(options_); });
+  return files;
 }
 
 /// A request names nodes by `keys` or by `selectors`. With neither, it names all.

@@ -1,4 +1,4 @@
-#include "deployment/layout_policy.hpp"
+#include "specification/layout_policy.hpp"
 
 #include <fmt/format.h>
 
@@ -14,8 +14,6 @@ namespace {
 constexpr Duration activation_delay = 3s;
 /// A smaller part would not relieve the leader.
 constexpr double min_split_share = 0.2;
-/// Keeps a change within one Raft entry.
-constexpr std::size_t max_removed_replica_count = 48;
 
 std::vector<std::string> list_replaced_replicas(const Network& network,
                                                 const LayoutAnswers& answers,
@@ -30,8 +28,7 @@ std::vector<std::string> list_replaced_replicas(const Network& network,
       const bool is_registry_member =
           &region == &network.get_registry_layout() &&
           (slot >= registry_members.size() || index >= registry_members[slot]);
-      if (!replica.is_removed && index < answer.committed_members(slot) && !is_registry_member &&
-          names.size() < max_removed_replica_count) {
+      if (!replica.is_removed && index < answer.committed_members(slot) && !is_registry_member) {
         names.push_back(replica.name);
       }
     }
@@ -47,7 +44,7 @@ std::optional<std::string> find_unfinished_move(const Network& network, const Re
     const ControllerReplica& successor =
         network.get_controller(latest[network.get_slot(region, index)]);
     if (!replica.is_removed && &successor != &replica &&
-        successor.addition->first_epoch <= get_epoch(now)) {
+        successor.addition->first_epoch <= get_epoch(now + max_change_clock_error)) {
       const bool is_mirrored = &region == &network.get_registry_layout();
       return fmt::format(
           "controller:{} has not replaced controller:{} yet{}", successor.name, replica.name,
@@ -125,7 +122,8 @@ wire::ControllerList list_due_replacements(const Scenario& scenario, const Netwo
 }
 
 std::optional<std::string> find_unfinished_change(const Network& network,
-                                                  const LayoutAnswers& answers, Time now) {
+                                                  const LayoutAnswers& answers, Time answer_time,
+                                                  Time now) {
   for (std::size_t index = 0; index < network.regions.size(); ++index) {
     const Region& region = network.regions[index];
     if (auto move = find_unfinished_move(network, region, now)) return move;
@@ -137,7 +135,7 @@ std::optional<std::string> find_unfinished_change(const Network& network,
              entry.second.is_ready_leader() && !entry.second.is_splitting();
     };
     if (region.parent && region.first_epoch <= get_epoch(now + 2 * activation_delay) &&
-        (region.first_epoch + 2 > get_epoch(now) ||
+        (region.first_epoch + 2 > get_epoch(answer_time) ||
          std::ranges::none_of(answers, confirms_split))) {
       return fmt::format("region {} has not transferred all users to region {}",
                          to_index(*region.parent), index);

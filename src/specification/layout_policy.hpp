@@ -29,8 +29,10 @@ std::optional<LayoutChange> choose_layout_change(const Network& network,
 wire::ControllerList list_due_replacements(const Scenario& scenario, const Network& network,
                                            Time now);
 
-/// Describes a move or split that has begun and not ended. `answers` covers all controllers.
+/// Describes a move or split that has begun and not ended. `answers` covers all leaders, and is not
+/// older than `answer_time`.
 std::optional<std::string> find_unfinished_change(const Network& network,
-                                                  const LayoutAnswers& answers, Time now);
+                                                  const LayoutAnswers& answers, Time answer_time,
+                                                  Time now);
 
 }  // namespace skylease

@@ -1,0 +1,42 @@
+# The specification in the registry
+
+## Problem
+
+The network, the layout and the keys had several writable homes: each machine's files, a list of changes in region 0's log, and a second copy of that list which
+launchers gossiped and truncated by term. `apply` ran on every machine with one agreed epoch. Each launcher decided moves, splits and key steps from the others' gossip, outside
+the simulator. 56 of the 250 recorded bugs came from this. Three were open: backups around a move restored no leader, a missed `apply` blocked `up`, and one unreadable log blocked a start.
+
+## Design
+
+The registry stores three *parts*: network, layout and key phase. Launchers are caches that report a status and relay orders. `get_next_action` decides at the leader.
+`specification::Client`, `Reporter` and the procedures have no I/O, and the search runs them unchanged. Only the deployer, which starts processes, has a simulated stand-in.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| One version or one per part | One per part, from one counter | One for all. Old directories can have the newer network on one machine and the newer layout on another, a key step after a recovery would discard a split that only a stopped machine has, and each move would resend the network |
+| What a recovered or restored registry does | It imports any part of which a cache has a higher version | Rolling the caches back. A lost split or move has replicas with data, and the layout also places the registry itself. This is an exception to "nothing repairs the registry from a cache". The first start and the upgrade use the same path |
+| Order across a recovery | `max(previous + 1, 2^50 + term)` | The leader's clock: one stepped clock would let a lost change override a confirmed one |
+| How an `apply` gets its epoch | One commit, with a deadline 15 s before the epoch. The command then waits for the machines that answer | Staging, acknowledgements and a second commit. A machine can still be cut between that commit and the epoch, and a stopped machine would block new orbital elements, which worked before. Not built |
+| A machine that cannot store a part | Its nodes get it from memory, on time. It does not acknowledge, so procedures wait | Postponing the update, as one machine did before. A committed epoch cannot move. This also removed the drain of a retired machine with a hung disk |
+| Path of statuses | Through the API agent | Launcher to launcher: it ignores cuts, and cannot be simulated |
+| Approvals of replacements | The launcher relays them | A call from the registry to each region's leader. A new leader would have had no list until the first call |
+| Drains | Stay in the machine's `state.bin` | In the registry. `drain` must work on a hung disk and without the registry, on one machine too, and it has one writer already |
+| `restart` and `replace` | Stay in the command | The same reason: they are how an operator repairs a registry |
+| Start time | The first host chooses it once all hosts wait | The first host alone: with a lost directory it would create a second cluster |
+| A replica that moved between backups | It copies its predecessor's restored log | Starting the removed replicas: if every slot moved, both sets can elect a leader. Empty logs: the election would silently lose entries |
+| A repeated `apply` without `--epoch` | It is tried at the previous update's epoch first | A digest of the command: it misses included files |
+
+**Keys.** A first draft dropped every key that the phase did not list. A machine with keys A, B and C could then drop B while the leader chose B from its earlier status.
+The phase therefore lists the *obsolete* keys, and a key can sign only after a version without it in that list is applied everywhere.
+
+## What the tests found
+
+- A repeated `apply` with the default epoch made a second revision.
+- After a recovery and the import of a lost move, the registry stayed without a leader: unlike a region, it did not send to a member that the layout had removed.
+  The existing test passed, because it looked only at the region.
+
+## Limits
+
+- A manifest that is appended in time can commit late, if the registry loses its quorum at that moment. The update then takes effect without its lead.
+- A layout change that region 0 had committed under an earlier format, and that no launcher had stored, is dropped by the upgrade. No command had confirmed it.
+- The search has no joins, no retirements and no diverged caches. End-to-end tests cover those.

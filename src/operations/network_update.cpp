@@ -1,0 +1,60 @@
+#include "operations/network_update.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "runtime/service/operator_socket.hpp"
+#include "scenario/network_update.hpp"
+
+namespace skylease::operations {
+namespace {
+
+using nlohmann::json;
+
+json wait_for_rollout(const ClusterClient& client, bool waits_for_hosts) {
+  json rollout;
+  client.wait_for([&] {
+    rollout = runtime::send_operator_request(
+        client.get_directory(),
+        {{"command", "describe_rollout"}, {"waits_for_hosts", waits_for_hosts}});
+    const std::string blocker = rollout.at("blocker");
+    if (blocker.empty()) return std::optional<std::string>();
+    return std::optional(blocker + (waits_for_hosts ? " (the change is committed)"
+                                                    : " (this command has had no effect)"));
+  });
+  return rollout;
+}
+
+}  // namespace
+
+void wait_for_current_network(const ClusterClient& client) {
+  wait_for_rollout(client, /*waits_for_hosts=*/false);
+}
+
+void update_network(const ClusterClient& client, const Scenario& scenario,
+                    std::optional<Epoch> first_epoch, const std::string& element_files) {
+  runtime::send_operator_request(client.get_directory(),
+                                 {{"command", "update_network"},
+                                  {"epoch", first_epoch.value_or(0)},
+                                  {"element_files", element_files},
+                                  {"scenario", serialize_scenario(scenario)}});
+  const json rollout = wait_for_rollout(client, /*waits_for_hosts=*/true);
+  for (const std::string host : rollout.at("silent_hosts"))
+    fmt::print(stderr, "warning: host {} does not answer, and gets the change on its return\n",
+               host);
+  if (const std::string error = rollout.at("write_error"); !error.empty()) {
+    throw std::runtime_error(
+        "the change is in force but not stored on this machine, whose launcher retries: " + error);
+  }
+  if (!first_epoch) return;
+  const Duration lead = get_epoch_start(*first_epoch) - from_seconds(rollout.at("reload_time_s"));
+  if (lead < orbit_cache_horizon) {
+    throw std::runtime_error(
+        fmt::format("the update is applied, but the nodes had reloaded only {:.1f} s before its "
+                    "epoch; handovers near it can be late",
+                    to_seconds(lead)));
+  }
+}
+
+}  // namespace skylease::operations

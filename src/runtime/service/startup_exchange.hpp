@@ -1,0 +1,26 @@
+// What a machine asks the other launchers before its nodes start.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "runtime/launcher/launcher.hpp"
+#include "runtime/service/operator_socket.hpp"
+#include "specification/parts.hpp"
+
+namespace skylease::runtime {
+
+/// Sends `request` to all `endpoints` at once. Returns a result for each, which is null unless that
+/// launcher has answered within `timeout`. Rethrows an InputError of one. `io` runs meanwhile.
+std::vector<nlohmann::json> call_launchers(asio::io_context& io,
+                                           std::span<const Endpoint> endpoints,
+                                           const std::vector<Key>& keys,
+                                           const nlohmann::json& request, Duration timeout);
+
+/// Stores the newer parts and the further customer hosts of the running machines, and loads them
+/// into `scenario`. Returns false if no machine answers.
+bool update_from_other_hosts(const LaunchOptions& options, Scenario& scenario);
+
+/// As `update_from_other_hosts`, and makes the cluster add `host` unless it has.
+void join_cluster(const LaunchOptions& options, const HostSpec& host, Scenario& scenario);
+
+}  // namespace skylease::runtime

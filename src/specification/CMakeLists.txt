@@ -1,0 +1,4 @@
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
+
+skylease_add_library(specification skylease_membership skylease_scenario)
+target_link_libraries(skylease_specification PRIVATE PkgConfig::zstd)
