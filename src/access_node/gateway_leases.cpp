@@ -15,13 +15,17 @@ namespace {
 constexpr int suspicion_round_count = 2;
 /// A lease must outlast the loss of several requests in a row, so one loss adds copies.
 constexpr int lossy_copy_count = 4;
+/// A renewal is due once a lease outlasts the node's grants by fewer epochs.
+constexpr Epoch min_reserve_epochs = 4;
+/// It is also due once the demand on a gateway that is not full has grown by this fraction.
+constexpr std::int64_t growth_divisor = 20;
 constexpr Duration min_request_interval = 10ms;
 /// A lease can reach this far beyond the last map: the clocks of both ends can be wrong.
 constexpr Epoch horizon_epochs = gateway_lease_epochs + 5;
 
 constexpr std::size_t preferred_gateway_count = 2;
 /// A node whose gateways are full asks one more after this many epochs.
-constexpr std::uint64_t probe_interval_rounds = 5;
+constexpr std::uint64_t probe_interval_rounds = 10;
 /// A node that lacks capacity for floors asks this many more in each epoch.
 constexpr int urgent_probe_count = 3;
 /// A further gateway is used if its level is higher by this factor.
@@ -359,6 +363,19 @@ void GatewayLeases::add_demands(Epoch epoch, Demands& demands) {
   }
 }
 
+// Most of a request's cost is that of waking two processes, so a fresh lease skips one renewal.
+bool GatewayLeases::is_request_due(const Contact& contact, const CapacityDemand& demand,
+                                   bool is_round) const {
+  const CapacityDemand& previous = contact.demand;
+  if (demand.get_floor_bps() > previous.get_floor_bps() || demand.first_unit_bps > previous.first_unit_bps) return true;
+  if (!contact.is_member() && !contact.is_probe && previous.get_floor_bps() == 0) return false;
+  if (!is_round) return contact.is_member() && contact.sequence == 0;
+  const bool is_fresh = contact.silent_round_count == 1 && !contact.rates_bps.empty() &&
+                        contact.rates_bps.rbegin()->first >= epoch_ + renewal_epochs_ + min_reserve_epochs;
+  const std::int64_t added_bps = demand.standby_bps + demand.elastic_bps - previous.standby_bps - previous.elastic_bps;
+  return !is_fresh || (!contact.level_bps && added_bps > previous.elastic_bps / growth_divisor);
+}
+
 void GatewayLeases::send_requests(bool is_round) {
   Demands demands;
   add_demands(epoch_ + 1, demands);
@@ -375,8 +392,11 @@ void GatewayLeases::send_requests(bool is_round) {
       demand.minimum_bps =
           std::max(demand.minimum_bps, std::min(contact.demand.minimum_bps, demand_.minimum_bps));
     }
-    const bool had_floors = std::exchange(contact.demand, demand).get_floor_bps() > 0;
-    if (!contact.is_member() && !(contact.is_probe && is_round) && !had_floors) continue;
+    if (!is_request_due(contact, demand, is_round)) {
+      contact.silent_round_count -= is_round && contact.silent_round_count == 1;
+      continue;
+    }
+    contact.demand = demand;
     const bool is_lossy = contact.silent_round_count > 1 && !contact.rates_bps.empty();
     send_request(gateway, contact, is_lossy ? lossy_copy_count : 1);
   }

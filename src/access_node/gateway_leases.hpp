@@ -91,6 +91,7 @@ class GatewayLeases {
   bool has_ample_room() const;
   void add_demands(Epoch epoch, Demands& demands);
   void set_demand(const CapacityDemand& demand);
+  bool is_request_due(const Contact& contact, const CapacityDemand& demand, bool is_round) const;
   void send_requests(bool is_round);
   void send_request(GatewayId gateway, const Contact& contact, int copy_count);
 
