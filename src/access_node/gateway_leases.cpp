@@ -13,6 +13,8 @@ namespace {
 
 /// A gateway is suspected once the requests of this many whole epochs had no answer.
 constexpr int suspicion_round_count = 2;
+/// After an answer that took over an epoch, one silent epoch means nothing for this long.
+constexpr std::uint64_t slow_round_count = 50;
 /// A lease must outlast the loss of several requests in a row, so one loss adds copies.
 constexpr int lossy_copy_count = 4;
 /// A renewal is due once a lease outlasts the node's grants by fewer epochs.
@@ -75,7 +77,10 @@ std::int64_t GatewayLeases::sum_rates(Epoch epoch, Basis basis) {
     const auto next = contact.rates_bps.upper_bound(epoch);
     if (next == contact.rates_bps.begin() || !is_reachable(gateway, epoch)) continue;
     const auto [last_epoch, rate_bps] = *std::prev(next);
-    if (basis == Basis::secured && contact.silent_round_count > 0) continue;
+    const bool is_slow = round_count_ < contact.slow_end_round;
+    if (basis == Basis::secured &&
+        contact.silent_round_count > (is_slow ? suspicion_round_count : 0))
+      continue;
     if (last_epoch == epoch || (basis != Basis::held && last_epoch >= epoch_)) sum_bps += rate_bps;
   }
   return std::min(sum_bps, feeder_bps_);
@@ -145,7 +150,8 @@ bool GatewayLeases::handle_lease(GatewayId gateway, const wire::CapacityLease& l
   if (lease.incarnation() != self_.incarnation || entry == contacts_.end()) return true;
   Contact& contact = entry->second;
   if (lease.sequence() >= contact.sequence) {
-    if (lease.sequence() > contact.sequence) contact.silent_round_count = 0;
+    if (lease.sequence() > contact.sequence && std::exchange(contact.silent_round_count, 0) > 1)
+      contact.slow_end_round = round_count_ + slow_round_count;
     contact.sequence = lease.sequence();
     contact.floor_capacity_bps = static_cast<std::int64_t>(lease.floor_capacity_bps());
     contact.level_bps = lease.has_level_bps() ? std::optional(lease.level_bps()) : std::nullopt;
@@ -354,7 +360,7 @@ void GatewayLeases::add_demands(Epoch epoch, Demands& demands) {
          contact.demand.get_floor_bps(), contact.portion});
   }
   for (auto gateway = gateways.begin();
-       const CapacityDemand& part : split_demand(demand_, offers, is_bent_pipe_)) {
+       const CapacityDemand& part : split_demand(demand_, offers, has_bent_pipes(self_.network))) {
     CapacityDemand& demand = demands[*gateway++];
     demand = {std::max(demand.first_unit_bps, part.first_unit_bps),
               std::max(demand.minimum_bps, part.minimum_bps),
@@ -367,12 +373,16 @@ void GatewayLeases::add_demands(Epoch epoch, Demands& demands) {
 bool GatewayLeases::is_request_due(const Contact& contact, const CapacityDemand& demand,
                                    bool is_round) const {
   const CapacityDemand& previous = contact.demand;
-  if (demand.get_floor_bps() > previous.get_floor_bps() || demand.first_unit_bps > previous.first_unit_bps) return true;
+  if (demand.get_floor_bps() > previous.get_floor_bps() ||
+      demand.first_unit_bps > previous.first_unit_bps)
+    return true;
   if (!contact.is_member() && !contact.is_probe && previous.get_floor_bps() == 0) return false;
   if (!is_round) return contact.is_member() && contact.sequence == 0;
-  const bool is_fresh = contact.silent_round_count == 1 && !contact.rates_bps.empty() &&
-                        contact.rates_bps.rbegin()->first >= epoch_ + renewal_epochs_ + min_reserve_epochs;
-  const std::int64_t added_bps = demand.standby_bps + demand.elastic_bps - previous.standby_bps - previous.elastic_bps;
+  const bool is_fresh =
+      contact.silent_round_count == 1 && !contact.rates_bps.empty() &&
+      contact.rates_bps.rbegin()->first >= epoch_ + renewal_epochs_ + min_reserve_epochs;
+  const std::int64_t added_bps =
+      demand.standby_bps + demand.elastic_bps - previous.standby_bps - previous.elastic_bps;
   return !is_fresh || (!contact.level_bps && added_bps > previous.elastic_bps / growth_divisor);
 }
 

@@ -45,6 +45,7 @@ class GatewayLeases {
     std::int64_t floor_capacity_bps = unlimited_bps;
     std::optional<double> level_bps;
     int silent_round_count = 0;
+    std::uint64_t slow_end_round = 0;
     bool is_draining = false;
     bool is_probe = false;  ///< It gets no demand until its first answer shows a gain.
     double portion = 0;
@@ -72,7 +73,7 @@ class GatewayLeases {
   enum class Basis : std::uint8_t {
     held,
     expected,  ///< A gateway's last rate continues beyond its last answer.
-    secured,   ///< Likewise, but only of the gateways that answered the last request.
+    secured,   ///< Likewise, but only of the gateways that answer in time.
   };
 
   std::int64_t sum_rates(Epoch epoch, Basis basis);
