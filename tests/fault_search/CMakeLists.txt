@@ -26,6 +26,8 @@ add_test(NAME fault_search.quick_seeds.low-limits
   COMMAND fault_search --class low-limits --seed 1 --count 60 --jobs 1)
 add_test(NAME fault_search.quick_seeds.clocks
   COMMAND fault_search --class clocks --seed 1 --count 40 --jobs 1)
+add_test(NAME fault_search.quick_seeds.backhaul
+  COMMAND fault_search --class backhaul --seed 1 --count 15 --jobs 1)
 # These once missed the shortened limits only.
 add_replay_tests(near_misses/*.toml --limit-percent 85)
 # Sanitizers make a run about ten times slower.
