@@ -54,3 +54,33 @@ Generator lag is a wait for a CPU, not a long call. At full size, 78 to 81% of t
 | Hosts alone on 2 of the 5 CPUs | 41 | 47,946 | None |
 
 Neither makes the run valid, and the first takes the CPU from the maps of minimums, so neither was kept.
+
+The host also gives recoveries a queue ahead of other deadlines, and a node keeps a beam's reservation until the last repeat. Together they took that part from 37,404 to 22,234 `slow_restore`,
+in one run each, which is within the noise. They were not measured apart.
+
+## Full size
+
+`correlated-failures`, cut to 66 s, on an idle 32-core machine. One run each; every run is invalid by lag.
+
+| Program | CPUs; seed | `slow_restore`; `unadopted_claim`; `displaced_minimum` | Longest restore: minimum; best effort | Lag p99.9 |
+|---|---|---|---|---|
+| 701d347 | 24; 9301 | 291,455; 4,735; 10 | 1.2; 4.3 s | 69 ms |
+| The first four changes | 24; 9301 | 38,446; 71; 2 | 1.1; 13.2 s | 56 ms |
+| All of the above, and the larger budget of stall recoveries | 24; 9301 | 19,491; 2,169; 40 | 1.1; 3.0 s | 64 ms |
+| | 32; 9302 | 0; 5; 2 | 0.9; 1.9 s | 34 ms |
+| Recoveries survey two nodes first (not kept) | 24; 9301 | 60,538; 971; 44 | 1.2; 3.5 s | 57 ms |
+| | 32; 9302 | 2,056; 0; 191 | 0.9; 2.0 s | 29 ms |
+
+The scenario still fails. Every listed `slow_restore` is a user in Kisangani who lost a link to one satellite, access node 60. That suggests the city's few busy processes as the limit, but it was not traced.
+The profile of the hosts is flat, except that 25 to 30% is the signal of a tile, mostly in cache misses. Access nodes spend 8% in iterating a tree, probably the ranks for each answer to a query.
+
+## Invalid runs of other scenarios
+
+The queues of the terminal host were suspected of a generator lag of 21 to 53 ms. Shortened runs on the idle machine did not confirm that.
+
+| Scenario; seed | Lag p99.9 at 701d347; with the first four changes | Cores | Violations |
+|---|---|---|---|
+| `zanthe-faults`, 70 s; 9205 | 5.3; 6.3 ms | 11.3; 12.2 | 0; 0 |
+| `double-grant`, 50 s; 9204 | 13.9; 16.1 ms | 21.4; 23.8 | 0; 0 |
+
+In `double-grant`, 10% of the long gaps is the host's own CPU time and 58% the run queue. Its lag follows the load of the machine, so only less work in all roles lowers it.
