@@ -13,6 +13,7 @@
 #include "scenario/sections.hpp"
 #include "scenario/selector.hpp"
 #include "topology/avoidance.hpp"
+#include "topology/backhaul.hpp"
 #include "topology/relay_paths.hpp"
 
 namespace skylease {
@@ -381,6 +382,13 @@ class ScenarioUpdater {
         listed.zone =
             get_zone_name(sort_gateways_by_distance(network_, listed.position, time_).front());
       check_zone_spelling(listed.zone);
+      // Access nodes lease capacity only in a network that has had a limit from its start.
+      if (listed.capacity_bps && !has_gateway_limits(network_)) {
+        listed.capacity_bps.reset();
+        changes_.skipped_records.push_back({update_.gateway_file, listed.name,
+                                            "has a capacity_gbps that is not applied: the cluster "
+                                            "started without gateway limits"});
+      }
       listed.first_epoch = epoch_;
       listed.revision = revision_;
       changes_.added_gateways.push_back(listed.name);

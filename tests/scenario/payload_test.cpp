@@ -64,6 +64,20 @@ TEST_F(PayloadTest, AppliedShellsCanAddButNotChangePayloads) {
   EXPECT_THROW(apply_shells("[[payloads]]\nname = 'pipe'" + shell_toml), InputError);
 }
 
+TEST_F(PayloadTest, AppliedGatewayHasALimitOnlyInANetworkWithLimits) {
+  for (const bool has_limits : {false, true}) {
+    Scenario scenario = load_text(shell_toml + gateway_toml +
+                                  (has_limits ? "capacity_gbps = 1" : "") + population_toml);
+    NetworkUpdate update;
+    update.first_epoch = 1000;
+    update.gateway_file = directory_.write_file("new.csv", "name,lat,lon,capacity_gbps\nb,1,2,3\n");
+    const NetworkChanges changes =
+        update_scenario(scenario, make_test_network(scenario), update, Time{});
+    EXPECT_EQ(scenario.gateways.at(1).capacity_bps.has_value(), has_limits);
+    EXPECT_EQ(changes.skipped_records.empty(), has_limits);
+  }
+}
+
 TEST_F(PayloadTest, BentPipeCoversOnlyWhileItSeesAGateway) {
   const std::string sites = gateway_toml + population_toml;
   const std::string shell = "[[shells]]\nsatellites = 400\n";
