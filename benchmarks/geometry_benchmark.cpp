@@ -3,7 +3,7 @@
 #include <benchmark/benchmark.h>
 
 #include "core/random.hpp"
-#include "forecast/capacity_forecast.hpp"
+#include "forecast/protection.hpp"
 #include "topology/coverage.hpp"
 #include "topology/network_builder.hpp"
 #include "topology/relay_paths.hpp"
@@ -109,6 +109,22 @@ void recover_loads(benchmark::State& state, bool answers_request) {
   set_item_count(state, loads.size());
 }
 
+/// The first read of a minimum in each of 5,000 tiles.
+void find_protection(benchmark::State& state) {
+  const Network network = make_network(state);
+  Random random(1);
+  std::vector<LatLon> positions(5000);
+  std::ranges::generate(positions, [&] {
+    return LatLon{random.draw_uniform(-60, 60), random.draw_uniform(-180, 180)};
+  });
+  while (state.KeepRunning()) {
+    forecast::ProtectionCache cache(network, {default_horizon_length});
+    for (const LatLon& position : positions)
+      benchmark::DoNotOptimize(cache.is_protected(position, 0));
+  }
+  set_item_count(state, positions.size());
+}
+
 void advance_busy_forecast(benchmark::State& state) {
   const Network network = make_network(state);
   const auto loads = draw_loads(network.subscribers);
@@ -134,6 +150,7 @@ BENCHMARK_CAPTURE(admit_users, 2000_tiles, 2000)->Apply(set_arguments);
 BENCHMARK_CAPTURE(admit_users, 15000_tiles, 15'000)->Apply(set_arguments);
 BENCHMARK_CAPTURE(recover_loads, only, false)->Apply(set_arguments);
 BENCHMARK_CAPTURE(recover_loads, and_answer, true)->Apply(set_arguments);
+BENCHMARK(find_protection)->Apply(set_arguments);
 BENCHMARK(advance_busy_forecast)->Apply(set_arguments);
 
 }  // namespace

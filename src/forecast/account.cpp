@@ -26,10 +26,10 @@ void Quota::update_limit(double capacity, double free_capacity) {
                      0.0, capacity);
 }
 
-double TileAccount::get_required(Constraint constraint, const SatelliteLoad& load) const {
+double TileAccount::get_required(const SatelliteLoad& load) const {
   const double copies = outlook.min_path_count >= 2 ? load.dedicated_copies : 0;
   if (constraint == Constraint::floors)
-    return counts_floors ? load.minimum + copies + load.best_effort : 0;
+    return load.minimum + (is_surveyed() ? copies : load.dedicated_copies) + load.best_effort;
   // Copies and a failed cell's users need to fit only while no satellite has failed.
   const double backup = outlook.min_path_count >= 1 ? load.cell_backup : 0;
   return std::max(load.minimum, outlook.surviving_fraction * (load.minimum + copies + backup));
@@ -42,50 +42,36 @@ TileLoad TileAccount::get_own_load(const SnrHistogram& links) const {
         std::llround(std::min(units * reference_unit_rate_kbps, max_kbps)));
   };
   const SatelliteLoad load = demand.get_own_satellite_load();
-  const double minimum = has_outlook() ? get_required(Constraint::minimums, load)
-                                       : load.minimum + load.dedicated_copies + load.cell_backup;
-  // Copies beyond `minimum` need room only without a failure, as best effort does.
-  const double excess_copies =
-      std::max(0.0, get_required(Constraint::floors, load) - load.best_effort - minimum);
-  const double ratio = demand.compute_capacity_ratio(links);
-  return {tile, to_kbps(ratio * minimum), to_kbps(load.best_effort + ratio * excess_copies)};
+  const double minimum = std::max(0.0, get_required(load) - load.best_effort);
+  return {tile, to_kbps(demand.compute_capacity_ratio(links) * minimum), to_kbps(load.best_effort)};
 }
 
 double TileAccount::get_shortfall() const {
   const SatelliteLoad load = demand.get_satellite_load();
-  double shortfall = has_outlook() ? 0 : load.minimum + load.cell_backup;
-  for (const Constraint constraint : all_constraints) {
-    shortfall =
-        std::max(shortfall, get_required(constraint, load) - quotas[to_index(constraint)].reserved);
-  }
-  return shortfall;
+  const bool lacks_outlook = constraint == Constraint::minimums && !is_surveyed();
+  return std::max(lacks_outlook ? load.minimum + load.cell_backup : 0,
+                  get_required(load) - quota.reserved);
 }
 
-double TileAccount::get_released_load(Constraint constraint) const {
-  const Quota& quota = get_quota(constraint);
-  const double required = get_required(constraint);
+double TileAccount::get_released_load() const {
+  const double required = get_required();
   const double kept_load = required > 0 ? std::max((1 + max_chunk_fraction) * required,
                                                    get_target_quota(required, quota.limit))
                                         : 0;
   return std::max(0.0, quota.get_held_load() - kept_load);
 }
 
-bool TileAccount::trim_quotas(Epoch epoch) {
-  const std::uint32_t trim_count = get_quota(Constraint::minimums).trim_count;
-  const SatelliteLoad load = demand.get_satellite_load();
-  for (const Constraint constraint : all_constraints) {
-    Quota& quota = quotas[to_index(constraint)];
-    const double required = get_required(constraint, load);
-    const bool keeps_chunk =
-        quota.is_verified && required > 0 && epoch < quota.survey_epoch + chunk_lifetime_epochs;
-    const double target = keeps_chunk ? get_target_quota(required, quota.limit) : required;
-    if (target >= quota.reserved) continue;
-    quota.overdraft = std::max(0.0, quota.overdraft - (quota.reserved - target));
-    quota.trimmed += quota.reserved - target;
-    ++quota.trim_count;
-    quota.reserved = target;
-  }
-  return get_quota(Constraint::minimums).trim_count != trim_count;
+bool TileAccount::trim_quota(Epoch epoch) {
+  const double required = get_required();
+  const bool keeps_chunk =
+      quota.is_verified && required > 0 && epoch < quota.survey_epoch + chunk_lifetime_epochs;
+  const double target = keeps_chunk ? get_target_quota(required, quota.limit) : required;
+  if (target >= quota.reserved) return false;
+  quota.overdraft = std::max(0.0, quota.overdraft - (quota.reserved - target));
+  quota.trimmed += quota.reserved - target;
+  ++quota.trim_count;
+  quota.reserved = target;
+  return true;
 }
 
 }  // namespace skylease::forecast

@@ -59,53 +59,48 @@ struct Outlook {
   double min_feeder_kbps = unlimited_kbps;  ///< Of any link.
 };
 
-/// The region's own minimums in one tile.
+/// The minimums in one tile.
 struct MinimumCounts {
   std::uint32_t total = 0;
   std::uint32_t with_cell = 0;
 };
 
 struct TileAccount {
-  const Quota& get_quota(Constraint constraint) const { return quotas[to_index(constraint)]; }
-  /// Returns the reference units that `load` needs under `constraint`.
-  double get_required(Constraint constraint, const SatelliteLoad& load) const;
-  double get_required(Constraint constraint) const {
-    return get_required(constraint, demand.get_satellite_load());
-  }
-  bool has_outlook() const {
-    return get_quota(Constraint::minimums).survey_epoch != Quota{}.survey_epoch;
-  }
+  /// Returns the reference units that `load` needs under the constraint.
+  double get_required(const SatelliteLoad& load) const;
+  double get_required() const { return get_required(demand.get_satellite_load()); }
+  bool is_surveyed() const { return quota.survey_epoch != Quota{}.survey_epoch; }
   bool is_heavy() const {
-    return get_required(Constraint::minimums) >= heavy_load_fraction * outlook.surviving_capacity;
+    return get_required() >= heavy_load_fraction * outlook.surviving_capacity;
   }
-  /// Returns the load to report to other regions, without the foreign load. Under each constraint,
-  /// its clear-sky rates take the same share of the beams in `links` as the tile's own users.
+  /// Returns the load to report to other regions, without the foreign load. Its clear-sky rates take
+  /// the same share of the beams in `links` as the tile's own users.
   TileLoad get_own_load(const SnrHistogram& links) const;
-  /// Returns the most by which `demand` may exceed a quota, or 0.
+  /// Returns the most by which `demand` may exceed the quota, or 0.
   double get_shortfall() const;
   /// Returns the held load beyond the demand and its largest chunk.
-  double get_released_load(Constraint constraint) const;
-  /// Gives up unused quota. The ledgers regain it when they are rebuilt. Returns true if the
-  /// minimums had any.
-  bool trim_quotas(Epoch epoch);
+  double get_released_load() const;
+  /// Gives up unused quota, and returns true if there was any. The ledgers regain it when they are
+  /// rebuilt.
+  bool trim_quota(Epoch epoch);
 
   TileId tile{};
   std::uint32_t index = 0;    ///< In the `AccountTable`.
-  bool counts_floors = true;  ///< Otherwise that constraint requires nothing.
+  Constraint constraint = Constraint::minimums;
   bool awaits_scan = false;   ///< The last survey found room, but lacked local samples.
   bool is_covered = false;    ///< By a satellite, at some instant of the window.
   bool had_own_load = false;
   Vec3 centre;
-  Outlook outlook;  ///< Valid once the tile has been surveyed with a minimum.
-  PerConstraint<Quota> quotas;
+  Outlook outlook;  ///< Under `floors` it has only `min_path_count`, of the samples.
+  Quota quota;
   TileDemand demand;
   MinimumCounts minimum_counts;
   /// The forecast's count of unreserved loads when the tile's quota was last compared with them.
   std::uint64_t backlog_revision = 0;
+  /// Under `floors`, the result of `Backlog::get_added_load` at the last survey.
+  double surveyed_added_load = 0;
   Bottleneck bottleneck;  ///< Of the last survey that refused a minimum.
   TightInstants tight_instants;
-  /// The surviving links at the one of these instants that limited the minimums in the last survey.
-  std::optional<SnrHistogram> limiting_links;
   Epoch tight_instants_epoch = std::numeric_limits<Epoch>::min();
   TightInstants later_instants;
   std::uint32_t later_revision = 0;  ///< Of the later orbits in which those were searched.

@@ -9,7 +9,7 @@ namespace skylease::forecast {
 /// The accounts of all tiles that have had a load. Indexes and references stay valid.
 class AccountTable {
  public:
-  explicit AccountTable(bool counts_floors) : counts_floors_(counts_floors) {}
+  explicit AccountTable(Constraint constraint) : constraint_(constraint) {}
 
   /// Adds the account if it is missing.
   TileAccount& find_account(TileId tile) {
@@ -18,7 +18,7 @@ class AccountTable {
       account =
           &accounts_.emplace_back(TileAccount{.tile = tile,
                                               .index = static_cast<std::uint32_t>(centres_.size()),
-                                              .counts_floors = counts_floors_,
+                                              .constraint = constraint_,
                                               .centre = get_tile_centre(tile)});
       centres_.push_back(account->centre);
     }
@@ -39,7 +39,7 @@ class AccountTable {
   auto end() { return accounts_.end(); }
 
  private:
-  bool counts_floors_;
+  Constraint constraint_;
   std::deque<TileAccount> accounts_;
   std::vector<Vec3> centres_;  ///< Parallel to `accounts_`, which are too large to search.
   boost::unordered_flat_map<TileId, TileAccount*> accounts_by_tile_;

@@ -5,11 +5,12 @@
 
 namespace skylease::forecast {
 
-void Backlog::update_entry(const Entry& entry) {
+double Backlog::update_entry(const Entry& entry) {
   if (entry.account_index >= entry_indexes_.size()) {
     entry_indexes_.resize(entry.account_index + 1);
   }
   std::optional<std::uint32_t>& index = entry_indexes_[entry.account_index];
+  const float previous_shortfall = index ? entries_[*index].shortfall : 0;
   if (entry.shortfall > 0) {
     if (!index) {
       index = entries_.size();
@@ -22,6 +23,20 @@ void Backlog::update_entry(const Entry& entry) {
     entries_.pop_back();
     index.reset();
   }
+  return entry.shortfall - previous_shortfall;
+}
+
+void Backlog::record_added_load(const BeamReach& reach, const Vec3& centre, double load) {
+  const double min_dot_product = get_min_dot_product(reach.get_reach_km() + max_tile_group_radius_km);
+  for (auto& [index, group] : groups_) {
+    if (dot(group.centre, centre) >= min_dot_product) group.added_load += load;
+  }
+}
+
+double Backlog::get_added_load(TileId tile) {
+  const auto [entry, inserted] = groups_.try_emplace(get_tile_group(tile));
+  if (inserted) entry->second.centre = get_tile_group_centre(entry->first);
+  return entry->second.added_load;
 }
 
 std::vector<std::uint32_t> Backlog::get_next_accounts(std::size_t max_count) const {

@@ -18,7 +18,8 @@ class Backlog {
   };
 
   /// Inserts or replaces the account's entry, or removes it if `entry.shortfall` is not positive.
-  void update_entry(const Entry& entry);
+  /// Returns by how much its shortfall has grown.
+  double update_entry(const Entry& entry);
 
   bool is_empty() const { return entries_.empty(); }
   std::vector<std::uint32_t> get_next_accounts(std::size_t max_count) const;
@@ -28,7 +29,18 @@ class Backlog {
   std::vector<std::uint32_t> find_competitors(const BeamReach& reach, std::uint32_t account_index,
                                               const Vec3& centre, double tolerance) const;
 
+  /// Counts `load` for each tile group that can share a beam with `centre`.
+  void record_added_load(const BeamReach& reach, const Vec3& centre, double load);
+  /// Returns the sum of those loads for the group of `tile`, since the first call for that group.
+  double get_added_load(TileId tile);
+
  private:
+  struct Group {
+    Vec3 centre;
+    double added_load = 0;
+  };
+
+  boost::unordered_flat_map<std::uint32_t, Group> groups_;
   std::vector<Entry> entries_;
   std::vector<std::optional<std::uint32_t>> entry_indexes_;  ///< By account.
 };

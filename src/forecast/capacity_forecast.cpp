@@ -10,13 +10,8 @@
 namespace skylease {
 namespace {
 
-using forecast::Constraint;
 using forecast::Fit;
 using forecast::TileAccount;
-
-/// Scans delay all single requests. They may do so for this long at once, and for half of the time
-/// in the long run. Beyond that, minimums that need a scan get no decision.
-constexpr Epoch max_scan_delay_epochs = 10;
 
 }  // namespace
 
@@ -29,19 +24,14 @@ class CapacityForecast::Implementation {
   std::optional<AdmissionVerdict> try_evaluate_request(const AdmissionLoad& load, Epoch epoch,
                                                        bool keeps_load) {
     if (!advance_window(epoch)) return std::nullopt;
-    is_scan_blocking_ = false;
     forecast::Evaluation evaluation = evaluator.evaluate_request(load, nullptr, keeps_load);
     if (evaluation.fit == Fit::needs_survey) {
       evaluation = evaluator.evaluate_request(load, &evaluator.survey_requests({&load, 1}).front(),
                                               keeps_load);
     }
     if (evaluation.fit == Fit::exceeds_limit) reservations.continue_urgent_rebuild();
-    if (evaluation.fit != Fit::needs_scan) return evaluation.verdict;
-    if (scan_delay_epochs_ >= max_scan_delay_epochs)
-      return AdmissionVerdict{false, AdmissionReason::commit_timeout};
-    evaluator.continue_scan(load);
-    is_scan_blocking_ = true;
-    return std::nullopt;
+    if (evaluation.fit == Fit::needs_scan) evaluator.continue_scan(load);
+    return evaluation.verdict;
   }
 
   std::vector<TileLoad> get_border_loads(RegionId neighbour) {
@@ -61,7 +51,6 @@ class CapacityForecast::Implementation {
   }
 
   void set_foreign_load(const TileLoad& load) {
-    shortfall_monitor_.handle_change();
     if (to_index(load.tile) >= first_cell_row_key && to_index(load.tile) < end_row_key)
       return evaluator.get_cell_budgets().set_foreign_row(load);
     if (to_index(load.tile) >= tile_count) return;
@@ -88,12 +77,6 @@ class CapacityForecast::Implementation {
     using Change = forecast::ForecastWindow::Change;
     evaluator.update_cell_division();
     if (reservations.get_window().is_outdated()) borders_.clear();
-    if (reservations.is_window_complete() && epoch > reservations.get_epoch()) {
-      const Epoch elapsed = epoch - reservations.get_epoch();
-      scan_delay_epochs_ = std::clamp<Epoch>(
-          scan_delay_epochs_ + (std::exchange(is_scan_blocking_, false) ? elapsed : -elapsed), 0,
-          max_scan_delay_epochs);
-    }
     const Change change = reservations.advance_window(epoch);
     if (change != Change::none) shortfall_monitor_.handle_change();
     if (change == Change::restarted) {
@@ -115,10 +98,9 @@ class CapacityForecast::Implementation {
   };
 
   const forecast::SnrHistogram& get_typical_links(const TileAccount& account) {
-    if (account.limiting_links) return *account.limiting_links;
     const auto [entry, inserted] = links_by_tile_group_.try_emplace(get_tile_group(account.tile));
     if (inserted)
-      entry->second = reservations.get_window().count_surviving_links(account.tile, account.centre);
+      entry->second = reservations.get_window().count_links(account.tile, account.centre);
     return entry->second;
   }
 
@@ -128,13 +110,11 @@ class CapacityForecast::Implementation {
   forecast::ShortfallMonitor shortfall_monitor_{
       [this] { return evaluator.make_shortfall_search(/*tolerates_error=*/true); }};
   std::uint64_t monitored_revision_ = 0;
-  Epoch scan_delay_epochs_ = 0;
-  bool is_scan_blocking_ = false;  ///< The latest request of this epoch worked on a scan.
 };
 
 CapacityForecast::CapacityForecast(const Network& network, const Tunables& tunables,
-                                   RegionId region, const ForecastHorizon& horizon)
-    : implementation_(std::make_unique<Implementation>(network, tunables, region, horizon)) {}
+                                   RegionId region)
+    : implementation_(std::make_unique<Implementation>(network, tunables, region, ForecastHorizon{})) {}
 CapacityForecast::CapacityForecast(const Network& network, const Tunables& tunables,
                                    const ForecastHorizon& horizon)
     : implementation_(std::make_unique<Implementation>(network, tunables, std::nullopt, horizon)) {}
@@ -177,8 +157,12 @@ double CapacityForecast::count_spare_users(const AdmissionLoad& load) {
   return implementation_->evaluator.count_spare_users(load);
 }
 
-std::size_t CapacityForecast::get_min_path_count(TileId tile) {
-  return implementation_->evaluator.find_account(tile).outlook.min_path_count;
+std::size_t CapacityForecast::find_min_path_count(TileId tile, Epoch epoch) {
+  while (!implementation_->advance_window(epoch)) {
+  }
+  if (implementation_->reservations.has_many_paths(tile)) return forecast::sparse_path_count + 1;
+  const AdmissionLoad load{.tile = tile, .terms = {.min_rate_bps = 1}};
+  return implementation_->evaluator.survey_requests({&load, 1}).front().account->outlook.min_path_count;
 }
 
 LinkOutlook CapacityForecast::get_link_outlook(const AdmissionLoad& load, int cell_count) {
@@ -219,8 +203,8 @@ double CapacityForecast::compute_spare_rate_kbps(TileId tile) {
   TileAccount& account = implementation_->evaluator.find_account(tile);
   implementation_->reservations.reserve_backlog();
   implementation_->reservations.refresh_account(account, /*needs_own_search=*/false);
-  return forecast::reference_unit_rate_kbps * (account.get_quota(Constraint::minimums).limit -
-                                               account.get_required(Constraint::minimums));
+  return forecast::reference_unit_rate_kbps * (account.quota.limit -
+                                               account.get_required());
 }
 
 std::vector<TileLoad> CapacityForecast::get_border_loads(RegionId neighbour) const {

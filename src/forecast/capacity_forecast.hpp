@@ -73,12 +73,11 @@ struct LinkOutlook {
 /// Deterministic and not thread-safe; `network` must outlive it.
 class CapacityForecast {
  public:
-  /// Forecasts the minimums of all regions, and no best effort. Its calls use several threads.
+  /// Decides the minimums of all regions, and knows no best effort. Its calls use several threads.
   CapacityForecast(const Network& network, const Tunables& tunables,
                    const ForecastHorizon& horizon);
-  /// Forecasts the loads of one region.
-  CapacityForecast(const Network& network, const Tunables& tunables, RegionId region,
-                   const ForecastHorizon& horizon = {});
+  /// Decides the best effort of one region, for one orbit. It gets minimums only by `add_load`.
+  CapacityForecast(const Network& network, const Tunables& tunables, RegionId region);
   CapacityForecast(CapacityForecast&&) noexcept;
   CapacityForecast& operator=(CapacityForecast&&) noexcept;
   ~CapacityForecast();
@@ -86,8 +85,7 @@ class CapacityForecast {
   /// Takes amortised constant time. It does not add the load: call `add_load` for an admitted
   /// request before evaluating the next one.
   AdmissionVerdict evaluate_request(const AdmissionLoad& load, Epoch epoch);
-  /// The same with bounded work. Returns nothing if the verdict needs another call. The reason
-  /// `commit_timeout` decides nothing: the request needs a scan, and scans have had their time.
+  /// The same with bounded work. Returns nothing if the verdict needs another call.
   std::optional<AdmissionVerdict> try_evaluate_request(const AdmissionLoad& load, Epoch epoch);
   /// The same, but it adds the load of an admitted request, for less than `add_load` costs.
   std::optional<AdmissionVerdict> try_admit_request(const AdmissionLoad& load, Epoch epoch);
@@ -101,11 +99,13 @@ class CapacityForecast {
   /// `load` equals one that was added.
   void remove_load(const AdmissionLoad& load);
   /// Returns how many more best-effort users like `load` fit in its tile and cell, by the last
-  /// survey, or infinity if there was none. Takes constant time.
+  /// survey and the loads added since, or infinity if there was none. Takes constant time. After
+  /// `try_evaluate_request` has admitted `load`, the result is about exact.
   double count_spare_users(const AdmissionLoad& load);
   /// Returns the fewest satellites that cover `tile` at any instant of the horizon. Bent pipes that
-  /// fail with one gateway can count as one. Requires an earlier verdict for a minimum in `tile`.
-  std::size_t get_min_path_count(TileId tile);
+  /// fail with one gateway can count as one. It reserves nothing. A result above 4 is only a
+  /// lower bound.
+  std::size_t find_min_path_count(TileId tile, Epoch epoch);
   /// For a minimum that was added, and that `cell_count` cells cover. Requires `find_shortfalls`.
   LinkOutlook get_link_outlook(const AdmissionLoad& load, int cell_count);
 

@@ -128,7 +128,7 @@ ScreeningCache::Key ContentionScan::make_screening_key() const {
   ScreeningCache::Key key{get_tile(centre_), window_.get_later_orbits().get_revision()};
   double total_load = 0;
   for (const TileAccount* account : accounts_.find_accounts_within(centre_, competitor_radius_km))
-    total_load += key.load_shares[account->tile] = account->get_required(Constraint::minimums);
+    total_load += key.load_shares[account->tile] = account->get_required();
   std::erase_if(key.load_shares, [](const auto& entry) { return entry.second == 0; });
   for (auto& [tile, load] : key.load_shares) load /= total_load;
   return key;
@@ -198,7 +198,7 @@ std::vector<ContentionScan::Cluster> ContentionScan::make_clusters(std::size_t m
   };
   std::vector<Member> members;
   for (const TileAccount* account : accounts_.find_accounts_within(centre_, competitor_radius_km)) {
-    const double load = account->get_required(Constraint::minimums);
+    const double load = account->get_required();
     if (load > 0 && account->outlook.surviving_capacity > 0) members.push_back({account, load});
   }
   std::vector<Cluster> clusters;
@@ -296,7 +296,7 @@ void ContentionScan::share_beams(const LinkLists& lists, const LocalSky& sky,
       if (links.empty()) continue;
       const Cluster& cluster = clusters_[index];
       const double capacity = sums.get_capacity(
-          links, cluster.account->get_quota(Constraint::minimums).efficiency, weights[index]);
+          links, cluster.account->quota.efficiency, weights[index]);
       capacity_ratios[index] = static_cast<float>(capacity / cluster.load);
       weights[index] /= capacity_ratios[index];
     }

@@ -24,7 +24,7 @@ Evaluator::Evaluator(const Network& network, const Tunables& tunables,
     : network_(network),
       region_(region),
       unit_costs_(tunables),
-      reservations_(network, tunables, horizon, /*is_whole_network=*/!region) {}
+      reservations_(network, tunables, horizon, region ? Constraint::floors : Constraint::minimums) {}
 
 void Evaluator::update_load(const AdmissionLoad& load, int sign) {
   TileAccount& account = find_account(load.tile);
@@ -76,9 +76,8 @@ Evaluation Evaluator::evaluate_request(const AdmissionLoad& load, const Survey* 
                                        bool keeps_load) {
   TileAccount& account = find_account(load.tile);
   const bool fits_cell = update_demand(account, load, 1);
-  const Evaluation evaluation = load.terms.min_rate_bps > 0
-                                    ? evaluate_minimum(account, load, survey)
-                                    : evaluate_best_effort(account, load, fits_cell, survey);
+  const Evaluation evaluation = !region_ ? evaluate_minimum(account, load, survey)
+                                    : evaluate_best_effort(account, load, fits_cell, survey, !keeps_load);
   if (keeps_load && evaluation.verdict && evaluation.verdict->admitted) {
     handle_load_change(account, 1);
   } else {
@@ -106,7 +105,7 @@ void Evaluator::continue_scan(const AdmissionLoad& load) {
 
 Evaluation Evaluator::evaluate_minimum(TileAccount& account, const AdmissionLoad& load,
                                        const Survey* survey) {
-  const Fit fit = reservations_.try_reserve(account, Constraint::minimums, survey);
+  const Fit fit = reservations_.try_reserve(account, survey);
   if (fit == Fit::needs_survey) return {.fit = fit};
   if (!account.is_covered && !load.cell) return make_refusal(AdmissionReason::no_coverage);
   const bool is_protected =
@@ -151,13 +150,13 @@ std::optional<Bottleneck> Evaluator::test_other_limits(const TileAccount& accoun
 }
 
 Evaluation Evaluator::evaluate_best_effort(TileAccount& account, const AdmissionLoad& load,
-                                           bool fits_cell, const Survey* survey) {
+                                           bool fits_cell, const Survey* survey, bool is_query) {
   const bool has_cell_room = cell_budgets_.fits_cell_alone(load);
   const Evaluation admission = gateway_pool_.get_spare_floor_kbps() >= 0
                                    ? Evaluation{AdmissionVerdict{true}}
                                    : make_refusal(AdmissionReason::best_effort_floor);
   if (fits_cell && has_cell_room) return admission;
-  const Fit fit = reservations_.try_reserve(account, Constraint::floors, survey);
+  const Fit fit = reservations_.try_reserve(account, survey, is_query);
   if (fit == Fit::needs_survey) return {.fit = fit};
   if (account.is_covered ? fits_cell || fit == Fit::fits : has_cell_room) return admission;
   if (reservations_.is_rebuild_urgent()) return {.fit = fit};
@@ -193,14 +192,13 @@ LinkOutlook Evaluator::get_link_outlook(const AdmissionLoad& load, int cell_coun
 
 double Evaluator::count_spare_users(const AdmissionLoad& load) {
   const TileAccount& account = find_account(load.tile);
-  const Quota& quota = account.get_quota(Constraint::floors);
   const UserCost cost = unit_costs_.get_user_cost(load);
   if (cost.cell_units <= 0) return std::numeric_limits<double>::infinity();
-  const double satellite_units = quota.limit - account.get_required(Constraint::floors);
+  const double satellite_units = account.is_surveyed() ? reservations_.estimate_spare_load(account) : 0;
   const double cell_units = load.cell && (!load.is_moving || !account.is_covered)
                                 ? cell_budgets_.get_budget(*load.cell).get_spare_units()
                                 : 0;
-  if (quota.survey_epoch == Quota{}.survey_epoch && cell_units < cost.cell_units)
+  if (!account.is_surveyed() && cell_units < cost.cell_units)
     return std::numeric_limits<double>::infinity();
   return std::max(0.0, satellite_units) / cost.satellite_units[reference_bin] +
          std::max(0.0, cell_units) / cost.cell_units;

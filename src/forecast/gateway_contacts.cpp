@@ -1,7 +1,6 @@
 #include "forecast/gateway_contacts.hpp"
 
 #include <boost/container/flat_map.hpp>
-#include <boost/container/small_vector.hpp>
 
 #include "forecast/links.hpp"
 #include "topology/backhaul.hpp"
@@ -32,46 +31,63 @@ class Paths {
 
   void apply_event(const Event& event) {
     auto& gateways = gateways_by_satellite_[event.satellite];
-    if (event.change > 0) return gateways.push_back(event.gateway);
-    gateways.erase(std::ranges::find(gateways, event.gateway));
+    count_dependence(gateways, -1);
+    if (event.change > 0) {
+      gateways.push_back(event.gateway);
+    } else {
+      gateways.erase(std::ranges::find(gateways, event.gateway));
+    }
+    count_dependence(gateways, 1);
     if (gateways.empty()) gateways_by_satellite_.erase(event.satellite);
+    if (event.gateway) {
+      add_to_count(satellite_counts_, *event.gateway, event.change);
+    } else {
+      unrestricted_count_ += event.change;
+    }
   }
 
   /// Appends the period from `start_epoch` to `end_epoch`.
   void add_period(Epoch start_epoch, Epoch end_epoch, PassSchedule& schedule) const {
     if (gateways_by_satellite_.empty()) return;
-    boost::container::small_flat_map<GatewayId, int, 16> dependent_counts;
-    bool reaches_all = false;
     int max_lost_count = 1;
-    for (const auto& [satellite, gateways] : gateways_by_satellite_) {
-      for (const std::optional<GatewayId>& gateway : gateways) {
-        reaches_all |= !gateway;
-        if (!gateway) continue;
-        max_lost_count =
-            std::max(max_lost_count, dependent_counts[*gateway] += gateways.size() == 1 ? 1 : 0);
-      }
-    }
+    for (const auto& [gateway, count] : dependent_counts_)
+      max_lost_count = std::max(max_lost_count, count);
     const int satellite_count = static_cast<int>(gateways_by_satellite_.size());
     schedule.path_periods.push_back({start_epoch, end_epoch, satellite_count + 1 - max_lost_count});
     double total_kbps = 0;
     double largest_kbps = 0;
-    for (const auto& [gateway, count] : dependent_counts) {
+    for (const auto& [gateway, count] : satellite_counts_) {
       const double capacity_kbps = to_limit_kbps(network_.get_gateway(gateway).capacity_bps);
       total_kbps += capacity_kbps;
       largest_kbps = std::max(largest_kbps, capacity_kbps);
     }
     // See `RouteRoom::get_capacity`, which this approximates.
     const double surviving_kbps =
-        std::min(total_kbps - (dependent_counts.size() > 1 ? largest_kbps : 0),
+        std::min(total_kbps - (satellite_counts_.size() > 1 ? largest_kbps : 0),
                  total_kbps * std::max(1, satellite_count - 1) / satellite_count);
-    if (!reaches_all && surviving_kbps < unlimited_kbps / 4) {
+    if (unrestricted_count_ == 0 && surviving_kbps < unlimited_kbps / 4) {
       schedule.gateway_periods.emplace_back(surviving_kbps,
                                             Period{start_epoch, end_epoch, satellite_count});
     }
   }
 
  private:
+  using Counts = boost::container::flat_map<GatewayId, int>;
+
+  static void add_to_count(Counts& counts, GatewayId gateway, int change) {
+    if ((counts[gateway] += change) == 0) counts.erase(gateway);
+  }
+
+  void count_dependence(std::span<const std::optional<GatewayId>> gateways, int change) {
+    if (gateways.size() != 1) return;
+    if (const std::optional<GatewayId> gateway = gateways.front())
+      add_to_count(dependent_counts_, *gateway, change);
+  }
+
   const Network& network_;
+  Counts satellite_counts_;     ///< The satellites that see each gateway.
+  Counts dependent_counts_;     ///< Those that see no other.
+  int unrestricted_count_ = 0;  ///< Those with inter-satellite links.
   boost::container::flat_map<AccessNodeId, std::vector<std::optional<GatewayId>>>
       gateways_by_satellite_;
 };

@@ -91,8 +91,4 @@ bool BeamLedger::is_reserved_above(TileLinks links, float fraction) const {
   });
 }
 
-PerConstraint<BeamLedger> make_empty_ledgers() {
-  return {BeamLedger(Constraint::minimums), BeamLedger(Constraint::floors)};
-}
-
 }  // namespace skylease::forecast

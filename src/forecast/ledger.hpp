@@ -31,6 +31,7 @@ class BeamLedger {
  public:
   explicit BeamLedger(Constraint constraint);
 
+  Constraint get_constraint() const { return constraint_; }
   /// Returns the reference units that can still be reserved over `links`. If there are none,
   /// returns the negated load by which their beams are overdrawn.
   double get_free_capacity(TileLinks links, const Efficiency& efficiency) const;
@@ -81,7 +82,5 @@ class BeamLedger {
   std::vector<double> used_gateway_kbps_;
   std::vector<float> link_loads_;  ///< A buffer of `reserve_load`.
 };
-
-PerConstraint<BeamLedger> make_empty_ledgers();
 
 }  // namespace skylease::forecast

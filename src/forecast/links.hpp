@@ -8,15 +8,12 @@
 
 namespace skylease::forecast {
 
-/// The two conditions of admission. Each has its own ledger.
+/// The two conditions of admission. The forecast of the whole network tests the first, and that of a
+/// region the second.
 enum class Constraint : std::uint8_t {
   minimums,  ///< The minimums fit after the loss of any one access node or gateway.
   floors,    ///< The minimums and the best-effort floors fit, without a failure.
 };
-inline constexpr std::array all_constraints = {Constraint::minimums, Constraint::floors};
-
-template <typename Value>
-using PerConstraint = std::array<Value, all_constraints.size()>;
 
 /// Stands for a limit that a scenario omits. It is finite, so that differences are defined.
 inline constexpr double unlimited_kbps = 1e13;

@@ -14,9 +14,9 @@ constexpr double max_excess_per_spare_capacity = 0.5;
 bool LocalSampler::Area::is_outdated_for(const TileAccount& account) const {
   if (!competes_with_area(centre, account.centre)) return false;
   const auto tolerated = tolerated_loads.find(account.tile);
-  const double counted_load = std::max(account.get_quota(Constraint::minimums).reserved,
+  const double counted_load = std::max(account.quota.reserved,
                                        tolerated != tolerated_loads.end() ? tolerated->second : 0);
-  return excess_load + std::max(0.0, account.get_required(Constraint::minimums) - counted_load) >
+  return excess_load + std::max(0.0, account.get_required() - counted_load) >
          std::max(max_excess_per_spare_capacity * min_spare_capacity,
                   sampling_margin * scanned_load);
 }
@@ -62,8 +62,8 @@ void LocalSampler::add_area(const Vec3& centre) {
   for (const TileAccount* competitor :
        accounts_.find_accounts_within(centre, competitor_radius_km)) {
     const TileAccount& account = *competitor;
-    const Quota& quota = account.get_quota(Constraint::minimums);
-    const double load = std::max(quota.reserved, account.get_required(Constraint::minimums));
+    const Quota& quota = account.quota;
+    const double load = std::max(quota.reserved, account.get_required());
     if (load == 0) continue;
     area.tolerated_loads[account.tile] = tolerated_growth_factor * load;
     if (quota.reserved == 0 || !is_in_area(centre, account.centre)) continue;
@@ -74,7 +74,7 @@ void LocalSampler::add_area(const Vec3& centre) {
 
 void LocalSampler::record_growth(const TileAccount& account, double added_load) {
   if (added_load <= 0) return;
-  const Quota& quota = account.get_quota(Constraint::minimums);
+  const Quota& quota = account.quota;
   for (Area& area : areas_) {
     if (!competes_with_area(area.centre, account.centre)) continue;
     area.excess_load +=
@@ -87,7 +87,7 @@ std::optional<std::uint64_t> LocalSampler::count_trims(const TileAccount& accoun
   std::uint64_t count = 0;
   for (const TileAccount* other :
        accounts_.find_accounts_within(account.centre, competitor_radius_km)) {
-    const Quota& quota = other->get_quota(Constraint::minimums);
+    const Quota& quota = other->quota;
     if (quota.trimmed > 0) return std::nullopt;
     count += quota.trim_count;
   }
@@ -98,13 +98,13 @@ void LocalSampler::record_refusal(const TileAccount& account) {
   if (scanned_tile_ != account.tile) return;
   scanned_tile_.reset();
   if (const std::optional<std::uint64_t> trim_count = count_trims(account))
-    refusals_[account.tile] = {account.get_quota(Constraint::minimums).limit, *trim_count};
+    refusals_[account.tile] = {account.quota.limit, *trim_count};
 }
 
 void LocalSampler::apply_scanned_limit(TileAccount& account) const {
   const auto refusal = refusals_.find(account.tile);
   if (refusal == refusals_.end() || count_trims(account) != refusal->second.trim_count) return;
-  Quota& quota = account.quotas[to_index(Constraint::minimums)];
+  Quota& quota = account.quota;
   quota.limit = std::min(quota.limit, refusal->second.limit);
 }
 

@@ -1,5 +1,8 @@
 #include "forecast/orbit_table.hpp"
 
+#include <bit>
+#include <numeric>
+
 #include "core/work.hpp"
 #include "topology/backhaul.hpp"
 
@@ -8,9 +11,13 @@ namespace {
 
 constexpr std::uint32_t sector_count = tile_count / tiles_per_group / groups_per_sector;
 
-void visit_set_bits(const boost::dynamic_bitset<>& bits, const auto& visit) {
-  for (std::size_t index = bits.find_first(); index < bits.size(); index = bits.find_next(index))
-    visit(index);
+constexpr std::size_t bits_per_word = 64;
+
+void visit_set_bits(std::span<const std::uint64_t> words, const auto& visit) {
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    for (std::uint64_t word = words[index]; word != 0; word &= word - 1)
+      visit(index * bits_per_word + std::countr_zero(word));
+  }
 }
 
 }  // namespace
@@ -73,7 +80,7 @@ const OrbitTable::Candidates& OrbitTable::find_candidates(std::uint32_t group) c
   const std::uint32_t sector = group / groups_per_sector;
   return candidates_by_sector_[sector].get_value([&] {
     const FloatPoint centre = to_floats(get_sector_centre(sector));
-    Candidates candidates(samples_.size() / 2, boost::dynamic_bitset<>(network_.satellites.size()));
+    Candidates candidates(samples_.size() / 2, std::vector<std::uint64_t>(network_.satellites.size() / bits_per_word + 1));
     for (std::size_t arc_index = 0; arc_index < candidates.size(); ++arc_index) {
       const auto arc = std::span(samples_).subspan(2 * arc_index, 3);
       const double margin =
@@ -82,7 +89,7 @@ const OrbitTable::Candidates& OrbitTable::find_candidates(std::uint32_t group) c
         if (get_max_clearance(get_clearances(arc_index, satellite, centre)) >= -margin &&
             std::ranges::all_of(
                 arc, [&](const Sample& sample) { return sample.footprints[satellite].is_valid(); }))
-          candidates[arc_index].set(satellite);
+          candidates[arc_index][satellite / bits_per_word] |= std::uint64_t{1} << satellite % bits_per_word;
       }
     }
     return candidates;
@@ -105,6 +112,23 @@ std::vector<Pass> OrbitTable::list_passes(const Vec3& point) const {
   // With its share of the search, and of the sorting in a `PassSchedule`.
   charge_work(Work::satellite_test, 8 * passes.size());
   return passes;
+}
+
+int OrbitTable::count_fewest_passes(const Vec3& point) const {
+  // Counting whole steps needs no sorting. Arcs have whole steps, so no pass is cut between them.
+  constexpr Epoch steps_per_interval = 64;
+  const auto get_step = [&](Epoch epoch, Epoch rounding) {
+    return ((epoch - start_epoch_) * steps_per_interval + rounding) / interval_epochs_;
+  };
+  std::vector<int> changes(samples_.size() * steps_per_interval);
+  for (const Pass& pass : list_passes(point)) {
+    const Epoch end_step = get_step(pass.set_epoch, 0);
+    ++changes[std::min(end_step, get_step(pass.rise_epoch, interval_epochs_ - 1))];
+    --changes[end_step];
+  }
+  changes.resize(get_step(end_epoch_, interval_epochs_ - 1));
+  std::partial_sum(changes.begin(), changes.end(), changes.begin());
+  return std::ranges::min(changes);
 }
 
 std::vector<std::vector<Contact>> OrbitTable::find_all_contacts() const {

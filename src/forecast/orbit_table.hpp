@@ -2,7 +2,7 @@
 // journal/forecast-horizon.md.
 #pragma once
 
-#include <boost/dynamic_bitset.hpp>
+#include <memory>
 
 #include "forecast/float_geometry.hpp"
 #include "forecast/gateway_contacts.hpp"
@@ -30,6 +30,8 @@ class OrbitTable {
   std::uint32_t get_revision() const { return revision_; }
   /// Returns the passes over `point`, which is on the surface, in no order.
   std::vector<Pass> list_passes(const Vec3& point) const;
+  /// Returns a lower bound of the satellites above the mask at `point`, at any instant.
+  int count_fewest_passes(const Vec3& point) const;
   /// The periods of the result start no earlier than `first_epoch`.
   PassSchedule find_passes(const Vec3& point,
                            Epoch first_epoch = std::numeric_limits<Epoch>::min()) const;
@@ -47,8 +49,9 @@ class OrbitTable {
     double sector_margin = 0;  ///< The same for the tile's sector.
   };
 
-  /// For each arc, the satellites that can cover a point of one sector.
-  using Candidates = std::vector<boost::dynamic_bitset<>>;
+  /// For each arc, the satellites that can cover a point of one sector, as a bit set.
+  /// `boost::dynamic_bitset` takes twice as long to list them.
+  using Candidates = std::vector<std::vector<std::uint64_t>>;
 
   Sample compute_sample(Epoch epoch) const;
   const Candidates& find_candidates(std::uint32_t group) const;

@@ -80,8 +80,7 @@ std::size_t ProtectionCache::compute_satellite_count(TileId tile, Epoch start_ep
 std::size_t ProtectionCache::count_satellites(std::optional<CapacityForecast>& forecast,
                                               const Network& network, TileId tile) const {
   if (!forecast) forecast.emplace(network, tunables_, horizon_);
-  forecast->evaluate_request({.tile = tile, .terms = {.min_rate_bps = 1}}, period_.start_epoch);
-  return forecast->get_min_path_count(tile);
+  return forecast->find_min_path_count(tile, period_.start_epoch);
 }
 
 Epoch ProtectionCache::get_period_start(Epoch epoch) const {

@@ -52,13 +52,13 @@ std::size_t RebuildCycle::rebuild_regular_samples(std::size_t first_index, std::
         Packing packing(sample, accounts_, PackedLoad::quotas);
         // The second term paces the rebuilds of a forecast that has few tiles.
         works[offset] = packing.get_work() + satellite_count / 4;
-        sample.ledgers = packing.take_ledgers();
+        sample.ledger = packing.take_ledger();
       });
   return std::reduce(works.begin(), works.end());
 }
 
 void RebuildCycle::handle_refusal(const BeamReach& reach, const TileAccount& account,
-                                  Constraint constraint, Epoch epoch) {
+                                  Epoch epoch) {
   Epoch& next_check_epoch =
       next_check_epochs_.try_emplace(get_tile_group(account.tile), epoch).first->second;
   if (is_urgent() || epoch < std::max(next_urgent_epoch_, next_check_epoch)) return;
@@ -67,8 +67,8 @@ void RebuildCycle::handle_refusal(const BeamReach& reach, const TileAccount& acc
   double released_load = 0;
   for (const TileAccount* other :
        accounts_.find_accounts_within(account.centre, reach.get_reach_km())) {
-    held_load += other->get_quota(constraint).get_held_load();
-    released_load += other->get_released_load(constraint);
+    held_load += other->quota.get_held_load();
+    released_load += other->get_released_load();
   }
   if (released_load <= urgent_released_fraction * held_load) return;
   urgent_start_epoch_ = epoch;
@@ -80,7 +80,7 @@ void RebuildCycle::start_cycle(Epoch epoch) {
   next_cycle_epoch_ = epoch + min_cycle_epochs;
   remaining_count_ = regular_sample_count;
   for (TileAccount& account : accounts_) {
-    if (!account.trim_quotas(epoch)) continue;
+    if (!account.trim_quota(epoch)) continue;
     for (LocalArea& area : window_.get_areas()) area.is_changed |= area.contains(account.centre);
   }
   for (LocalArea& area : window_.get_areas()) area.awaits_rebuild = area.is_changed;
@@ -88,10 +88,8 @@ void RebuildCycle::start_cycle(Epoch epoch) {
 
 void RebuildCycle::finish_cycle(Epoch epoch) {
   for (TileAccount& account : accounts_) {
-    for (Quota& quota : account.quotas) {
-      quota.trimmed = 0;
-      quota.may_have_room |= is_urgent();
-    }
+    account.quota.trimmed = 0;
+    account.quota.may_have_room |= is_urgent();
   }
   // Requests wait for urgent cycles for at most a third of the time.
   if (is_urgent()) next_urgent_epoch_ = epoch + 2 * (epoch - *urgent_start_epoch_ + 1);

@@ -13,22 +13,18 @@ constexpr float nearly_full_fraction = 0.9F;
 constexpr std::size_t account_work = 2;
 constexpr std::size_t typical_link_count = 20;
 
-double get_load(const TileAccount& account, Constraint constraint, PackedLoad load) {
-  if (load == PackedLoad::quotas) return account.get_quota(constraint).reserved;
+double get_load(const TileAccount& account, PackedLoad load) {
+  if (load == PackedLoad::quotas) return account.quota.reserved;
   // A tile that has not been surveyed has no efficiency.
-  return constraint == Constraint::minimums && account.outlook.surviving_capacity > 0
-             ? account.get_required(constraint)
-             : 0;
+  return account.outlook.surviving_capacity > 0 ? account.get_required() : 0;
 }
 
 }  // namespace
 
 Packing::Packing(const RegularSample& sample, AccountTable& accounts, PackedLoad load)
-    : load_(load) {
+    : load_(load), ledger_(sample.ledger.get_constraint()) {
   for (const TileAccount& account : accounts) {
-    if (get_load(account, Constraint::minimums, load) <= 0 &&
-        get_load(account, Constraint::floors, load) <= 0)
-      continue;
+    if (get_load(account, load) <= 0) continue;
     regular_links_.add_list([&](std::vector<TileLink>& links) {
       sample.append_links(account.tile, account.centre, links);
     });
@@ -36,16 +32,16 @@ Packing::Packing(const RegularSample& sample, AccountTable& accounts, PackedLoad
   }
   for (std::size_t index = 0; index < placements_.size(); ++index)
     placements_[index].links = regular_links_.get_list(index, sample.get_routes());
-  place_loads(sample);
+  place_loads();
 }
 
 Packing::Packing(const LocalSample& sample, std::size_t sample_index,
                  std::span<const Member> members, PackedLoad load)
-    : load_(load) {
+    : load_(load), ledger_(sample.ledger.get_constraint()) {
   placements_.reserve(members.size());
   for (const auto& [account, links] : members)
     placements_.push_back({account, links->get_list(sample_index, sample.get_routes())});
-  place_loads(sample);
+  place_loads();
 }
 
 std::vector<Packing::Member> Packing::find_members(LocalArea& area, AccountTable& accounts,
@@ -53,7 +49,7 @@ std::vector<Packing::Member> Packing::find_members(LocalArea& area, AccountTable
   std::vector<Member> members;
   std::vector<Member> new_members;
   for (const TileAccount* account : accounts.find_accounts_within(area.centre, area.radius_km)) {
-    if (get_load(*account, Constraint::minimums, load) <= 0) continue;
+    if (get_load(*account, load) <= 0) continue;
     const auto [entry, inserted] = area.links_by_tile.try_emplace(account->tile);
     members.push_back({account, &entry->second});
     if (inserted) new_members.push_back(members.back());
@@ -67,14 +63,7 @@ std::vector<Packing::Member> Packing::find_members(LocalArea& area, AccountTable
   return members;
 }
 
-void Packing::place_loads(const Sample& sample) {
-  for (const Placement& placement : placements_) work_ += account_work + placement.links.size();
-  for (const Constraint constraint : all_constraints) {
-    if (sample.checks_constraint(constraint)) place_constraint(constraint);
-  }
-}
-
-void Packing::place_constraint(Constraint constraint) {
+void Packing::place_loads() {
   struct Reservation {
     TileLinks links;
     const Efficiency* efficiency = nullptr;
@@ -85,9 +74,9 @@ void Packing::place_constraint(Constraint constraint) {
   std::vector<Reservation> reservations;
   std::size_t amount_count = 0;
   for (const auto& [account, links] : placements_) {
-    const double load = get_load(*account, constraint, load_);
-    if (load <= 0) continue;
-    reservations.push_back({links, &account->get_quota(constraint).efficiency, load, amount_count,
+    const double load = get_load(*account, load_);
+    work_ += account_work + links.size();
+    reservations.push_back({links, &account->quota.efficiency, load, amount_count,
                             BeamLedger::get_reservation_size(links)});
     amount_count += reservations.back().size;
   }
@@ -95,19 +84,18 @@ void Packing::place_constraint(Constraint constraint) {
   const auto get_amounts = [&](const Reservation& reservation) {
     return std::span(amounts).subspan(reservation.offset, reservation.size);
   };
-  BeamLedger& ledger = ledgers_[to_index(constraint)];
   for (const Reservation& each : reservations)
-    ledger.reserve_load(each.links, *each.efficiency, each.load, get_amounts(each));
+    ledger_.reserve_load(each.links, *each.efficiency, each.load, get_amounts(each));
   // The order of placement can fill or overdraw beams while others have room. Placing their tiles
   // again moves those that have an alternative, which frees capacity for those that have none.
   for (const float slack_fraction : repair_slack_fractions) {
     bool has_full_beam = false;
     work_ += account_work * reservations.size();
     for (const Reservation& each : reservations) {
-      if (!ledger.is_reserved_above(each.links, nearly_full_fraction)) continue;
+      if (!ledger_.is_reserved_above(each.links, nearly_full_fraction)) continue;
       has_full_beam = true;
-      ledger.release_reservation(each.links, get_amounts(each));
-      ledger.reserve_load(each.links, *each.efficiency, each.load, get_amounts(each),
+      ledger_.release_reservation(each.links, get_amounts(each));
+      ledger_.reserve_load(each.links, *each.efficiency, each.load, get_amounts(each),
                           units_per_beam * slack_fraction);
       work_ += each.links.size() / 4;
     }
@@ -118,9 +106,9 @@ void Packing::place_constraint(Constraint constraint) {
 std::vector<std::pair<const TileAccount*, double>> Packing::list_excess_shares() const {
   std::vector<std::pair<const TileAccount*, double>> shares;
   for (const auto& [account, links] : placements_) {
-    const Efficiency& efficiency = account->get_quota(Constraint::minimums).efficiency;
+    const Efficiency& efficiency = account->quota.efficiency;
     const double overdraft =
-        -ledgers_[to_index(Constraint::minimums)].get_free_capacity(links, efficiency);
+        -ledger_.get_free_capacity(links, efficiency);
     if (overdraft <= 0) continue;
     shares.emplace_back(
         account,
@@ -135,7 +123,7 @@ std::size_t rebuild_area(LocalArea& area, AccountTable& accounts, const Workers&
   workers.run_tasks(works.size(), typical_link_count * members.size(), [&](std::size_t index) {
     Packing packing(area.samples[index], index, members, PackedLoad::quotas);
     works[index] = packing.get_work();
-    area.samples[index].ledgers = packing.take_ledgers();
+    area.samples[index].ledger = packing.take_ledger();
   });
   area.is_changed = false;
   area.awaits_rebuild = false;

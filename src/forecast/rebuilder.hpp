@@ -30,7 +30,7 @@ class Packing {
 
   /// In links.
   std::size_t get_work() const { return work_; }
-  PerConstraint<BeamLedger> take_ledgers() { return std::move(ledgers_); }
+  BeamLedger take_ledger() { return std::move(ledger_); }
   /// Returns each tile whose minimums overdraw its beams, with the share of them that does.
   std::vector<std::pair<const TileAccount*, double>> list_excess_shares() const;
 
@@ -40,13 +40,12 @@ class Packing {
     TileLinks links;
   };
 
-  void place_loads(const Sample& sample);
-  void place_constraint(Constraint constraint);
+  void place_loads();
 
   PackedLoad load_;
   LinkLists regular_links_;
   std::vector<Placement> placements_;
-  PerConstraint<BeamLedger> ledgers_ = make_empty_ledgers();
+  BeamLedger ledger_;
   std::size_t work_ = 0;
 };
 

@@ -96,7 +96,7 @@ void RequestBatches::continue_scan(std::span<const AdmissionLoad> waiting_loads)
     // The heaviest tile is the best centre of an area.
     scanned_load_ = *std::ranges::min_element(waiting_loads, {}, [&](const AdmissionLoad& load) {
       return std::pair(last_scans_[get_sector(load.tile)],
-                       -evaluator_.find_account(load.tile).get_required(Constraint::minimums));
+                       -evaluator_.find_account(load.tile).get_required());
     });
     last_scans_[get_sector(scanned_load_.tile)] = ++scan_count_;
   }

@@ -18,6 +18,8 @@ constexpr std::size_t extra_work_per_overloaded_epoch = 24'000;
 /// A survey stays valid while tiles in reach have reserved at most this fraction of its spare
 /// capacity. They can have taken a few times as much of it.
 constexpr double tolerated_growth_fraction = 1.0 / 64;
+/// A limit counts as current until loads of this fraction of its spare capacity are added nearby.
+constexpr double current_limit_fraction = 1.0 / 8;
 constexpr std::size_t max_request_work = 50'000;
 constexpr std::size_t max_work_scale = 16;
 /// How much more work parallel workers do in one step.
@@ -27,15 +29,15 @@ constexpr std::size_t max_serial_survey_count = 8;
 }  // namespace
 
 Reservations::Reservations(const Network& network, const Tunables& tunables,
-                           const ForecastHorizon& horizon, bool is_whole_network)
+                           const ForecastHorizon& horizon, Constraint constraint)
     : network_(network),
-      is_whole_network_(is_whole_network),
+      is_whole_network_(constraint == Constraint::minimums),
       beam_reach_(network),
-      window_(network, horizon, Workers(is_whole_network)),
+      window_(network, horizon, constraint),
       has_dense_sky_(beam_reach_.get_mean_satellites_in_view() >
                      tunables.load_limits.dense_sky_satellite_count),
       surveyor_(window_, has_dense_sky_),
-      accounts_(/*counts_floors=*/!is_whole_network) {}
+      accounts_(constraint) {}
 
 std::size_t Reservations::get_work_scale() const {
   return is_whole_network_ ? std::clamp<std::size_t>(network_.regions.size(), 1, max_work_scale)
@@ -61,7 +63,7 @@ ForecastWindow::Change Reservations::advance_window(Epoch epoch) {
   if (change == Change::restarted) {
     rebuilds_.cancel_cycle();
     for (TileAccount& account : accounts_) {
-      account.quotas = {};
+      account.quota = {};
       account.awaits_scan = false;
       account.tight_instants_epoch = std::numeric_limits<Epoch>::min();
       handle_demand_change(account);
@@ -73,9 +75,10 @@ ForecastWindow::Change Reservations::advance_window(Epoch epoch) {
 void Reservations::handle_demand_change(const TileAccount& account) {
   rebuilds_.handle_demand_change();
   const double shortfall = account.get_shortfall();
-  backlog_.update_entry({account.centre, static_cast<float>(shortfall), account.index});
-  backlog_revision_ += shortfall > 0 && account.get_required(Constraint::minimums) >
-                                            account.get_quota(Constraint::minimums).reserved;
+  const double growth =
+      backlog_.update_entry({account.centre, static_cast<float>(shortfall), account.index});
+  backlog_revision_ += shortfall > 0 && account.get_required() > account.quota.reserved;
+  if (growth > 0) backlog_.record_added_load(beam_reach_, account.centre, growth);
 }
 
 void Reservations::run_background_work() {
@@ -98,9 +101,7 @@ void Reservations::continue_urgent_rebuild() {
 
 void Reservations::handle_mass_release() {
   rebuilds_.handle_mass_release();
-  for (TileAccount& account : accounts_) {
-    for (Quota& quota : account.quotas) quota.may_have_room = true;
-  }
+  for (TileAccount& account : accounts_) account.quota.may_have_room = true;
 }
 
 std::vector<Survey> Reservations::survey_tiles(std::span<TileAccount* const> accounts) {
@@ -108,74 +109,80 @@ std::vector<Survey> Reservations::survey_tiles(std::span<TileAccount* const> acc
   return surveyor_.survey_tiles(accounts, epoch_);
 }
 
-void Reservations::update_limits(const Survey& survey) {
+void Reservations::update_limit(const Survey& survey) {
   const TileAccount& account = *survey.account;
   double nearby_load = 0;
   for (const auto& [centre, load] : std::span(growths_).subspan(survey.growth_index)) {
     if (beam_reach_.can_share_beam(centre, account.centre)) nearby_load += load;
   }
-  const double spare_load = std::ranges::min(survey.free_capacities) - account.get_shortfall();
+  const double spare_load = survey.free_capacity - account.get_shortfall();
   const bool is_current = nearby_load == 0 || nearby_load <= tolerated_growth_fraction * spare_load;
-  surveyor_.update_limits(
-      survey, is_current ? survey.free_capacities : find_free_capacities(survey), epoch_);
+  surveyor_.update_limit(survey, is_current ? survey.free_capacity : find_free_capacity(survey),
+                         epoch_);
+  if (!is_whole_network_) survey.account->surveyed_added_load = backlog_.get_added_load(account.tile);
 }
 
-std::optional<Fit> Reservations::test_quota(TileAccount& account, Constraint constraint,
-                                            const SatelliteLoad& load) {
-  const Quota& quota = account.get_quota(constraint);
+double Reservations::estimate_spare_load(const TileAccount& account) {
+  return account.quota.limit - account.get_required() -
+         (backlog_.get_added_load(account.tile) - account.surveyed_added_load);
+}
+
+bool Reservations::is_quota_current(TileAccount& account, double required,
+                                    bool needs_current_limit) {
+  if (is_whole_network_) {
+    return std::exchange(account.backlog_revision, backlog_revision_) == backlog_revision_ ||
+           !reserve_for_competitors(account, required);
+  }
+  // Other regions do not know a tile's unused quota.
+  return backlog_.get_added_load(account.tile) - account.surveyed_added_load <=
+         (needs_current_limit ? current_limit_fraction : 1) * (account.quota.limit - required);
+}
+
+std::optional<Fit> Reservations::test_quota(TileAccount& account, bool needs_current_limit) {
+  const Quota& quota = account.quota;
   if (quota.survey_epoch < window_.get_start_epoch()) return std::nullopt;
-  const double required = account.get_required(constraint, load);
-  // Moves, and loads that other regions report, can have taken the capacity of an unused quota.
+  const double required = account.get_required();
   if (quota.is_verified && required <= std::min(quota.reserved, quota.limit) &&
-      (constraint == Constraint::floors ||
-       std::exchange(account.backlog_revision, backlog_revision_) == backlog_revision_ ||
-       !reserve_for_competitors(account, load)))
+      is_quota_current(account, required, needs_current_limit))
     return Fit::fits;
   if (required > quota.limit && !quota.may_have_room &&
       epoch_ < quota.survey_epoch + refusal_lifetime_epochs)
     return Fit::exceeds_limit;
-  if (constraint == Constraint::minimums && account.awaits_scan && needs_scan(account))
-    return Fit::needs_scan;
+  if (account.awaits_scan && needs_scan(account)) return Fit::needs_scan;
   return std::nullopt;
 }
 
-Fit Reservations::try_reserve(TileAccount& account, Constraint constraint, const Survey* survey) {
-  const SatelliteLoad load = account.demand.get_satellite_load();
-  if (survey == nullptr) return test_quota(account, constraint, load).value_or(Fit::needs_survey);
-  // Another tile's admission can have displaced minimums from a cell.
-  if (load.has_minimums() && !survey->has_minimums) return Fit::needs_survey;
-  for (Quota& each : account.quotas) each.is_verified = false;
-  account.awaits_scan = false;
-  update_limits(*survey);
-  Quota& quota = account.quotas[to_index(constraint)];
+Fit Reservations::try_reserve(TileAccount& account, const Survey* survey, bool needs_current_limit) {
+  if (survey == nullptr)
+    return test_quota(account, needs_current_limit).value_or(Fit::needs_survey);
+  Quota& quota = account.quota;
+  quota.is_verified = false;
   quota.may_have_room = false;
-  const bool uses_scans = constraint == Constraint::minimums;
-  const bool lacks_samples = uses_scans && needs_scan(account);
+  account.awaits_scan = false;
+  update_limit(*survey);
+  const bool lacks_samples = needs_scan(account);
   if (lacks_samples) local_sampler_.apply_scanned_limit(account);
-  if (account.get_required(constraint, load) > quota.limit) {
-    if (uses_scans && !lacks_samples) local_sampler_.record_refusal(account);
-    if (uses_scans) account.bottleneck = find_bottleneck(*survey);
-    handle_refusal(account, constraint);
+  const double required = account.get_required();
+  if (required > quota.limit) {
+    if (!lacks_samples) local_sampler_.record_refusal(account);
+    if (is_whole_network_) account.bottleneck = find_bottleneck(*survey);
+    handle_refusal(account);
     return Fit::exceeds_limit;
   }
-  if (reserve_for_competitors(account, load)) return Fit::needs_survey;
+  if (reserve_for_competitors(account, required)) return Fit::needs_survey;
   account.awaits_scan = lacks_samples;
   if (lacks_samples) return Fit::needs_scan;
   // Only a refusal after a survey reclaims released quota.
   quota.may_have_room = true;
-  account.quotas[to_index(Constraint::floors)].is_verified = true;
-  account.quotas[to_index(Constraint::minimums)].is_verified = uses_scans || !needs_scan(account);
-  grow_surveyed_quotas(*survey);
+  quota.is_verified = true;
+  grow_surveyed_quota(*survey);
   return Fit::fits;
 }
 
-void Reservations::handle_refusal(const TileAccount& account, Constraint constraint) {
-  if (constraint == Constraint::minimums &&
-      account.get_quota(constraint).limit < account.outlook.surviving_capacity) {
-    overload_end_epochs_[is_whole_network_ ? get_sector(account.tile) : 0] =
-        epoch_ + refusal_lifetime_epochs;
-  }
-  rebuilds_.handle_refusal(beam_reach_, account, constraint, epoch_);
+void Reservations::handle_refusal(const TileAccount& account) {
+  if (account.quota.limit < account.outlook.surviving_capacity)
+    overload_end_epochs_[get_sector(account.tile)] = epoch_ + refusal_lifetime_epochs;
+  rebuilds_.handle_refusal(beam_reach_, account, epoch_);
 }
 
 bool Reservations::needs_scan(const TileAccount& account) const {
@@ -184,16 +191,12 @@ bool Reservations::needs_scan(const TileAccount& account) const {
 
 void Reservations::continue_scan(const TileAccount& account) {
   local_sampler_.continue_sampling(
-      account, epoch_, max_request_work * (is_whole_network_ ? parallel_step_factor : 1));
+      account, epoch_, max_request_work * parallel_step_factor);
 }
 
-bool Reservations::reserve_for_competitors(const TileAccount& account, const SatelliteLoad& load) {
+bool Reservations::reserve_for_competitors(const TileAccount& account, double required) {
   if (backlog_.is_empty()) return false;
-  double spare_units = std::numeric_limits<double>::max();
-  for (const Constraint constraint : all_constraints) {
-    if (const double required = account.get_required(constraint, load); required > 0)
-      spare_units = std::min(spare_units, account.get_quota(constraint).limit - required);
-  }
+  const double spare_units = account.quota.limit - required;
   std::vector<std::uint32_t> competitors = backlog_.find_competitors(
       beam_reach_, account.index, account.centre, spare_units * tolerated_backlog_fraction);
   competitors.resize(std::min(competitors.size(), get_max_survey_count()));
@@ -210,26 +213,24 @@ std::size_t Reservations::reserve_unconditionally(std::span<const std::uint32_t>
   for (Survey& survey : surveys) {
     survey.growth_index = growth_index;
     TileAccount& account = *survey.account;
-    update_limits(survey);
+    update_limit(survey);
     // Other tiles can be in the backlog too, so the survey can have overstated the free capacity.
-    for (Quota& quota : account.quotas) quota.is_verified = false;
-    grow_surveyed_quotas(survey);
-    if (account.get_quota(Constraint::minimums).overdraft == 0) continue;
+    account.quota.is_verified = false;
+    grow_surveyed_quota(survey);
+    if (account.quota.overdraft == 0) continue;
     for (TileAccount* other :
          accounts_.find_accounts_within(account.centre, beam_reach_.get_reach_km())) {
-      Quota& quota = other->quotas[to_index(Constraint::minimums)];
-      quota.is_verified = false;
-      quota.shares_overdraft = true;
+      other->quota.is_verified = false;
+      other->quota.shares_overdraft = true;
     }
   }
   return sum_work(surveys);
 }
 
-void Reservations::grow_surveyed_quotas(const Survey& survey) {
-  const Quota& quota = survey.account->get_quota(Constraint::minimums);
-  const double previous_reserved = quota.reserved;
-  growths_.push_back({survey.account->centre, grow_quotas(survey)});
-  local_sampler_.record_growth(*survey.account, quota.reserved - previous_reserved);
+void Reservations::grow_surveyed_quota(const Survey& survey) {
+  const double growth = grow_quota(survey);
+  growths_.push_back({survey.account->centre, growth});
+  local_sampler_.record_growth(*survey.account, growth);
   handle_demand_change(*survey.account);
 }
 
@@ -240,7 +241,7 @@ void Reservations::reserve_backlog() {
 
 void Reservations::refresh_account(TileAccount& account, bool needs_own_search) {
   growths_.clear();
-  update_limits(surveyor_.survey_tiles(std::array{&account}, epoch_, needs_own_search).front());
+  update_limit(surveyor_.survey_tiles(std::array{&account}, epoch_, needs_own_search).front());
 }
 
 ShortfallSearch Reservations::make_shortfall_search(const GatewayPool& gateway_pool,

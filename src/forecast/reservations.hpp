@@ -13,9 +13,9 @@ enum class Fit : std::uint8_t { fits, exceeds_limit, needs_survey, needs_scan };
 
 class Reservations {
  public:
-  /// With `is_whole_network` it ignores best effort, uses threads, and has work budgets per area.
+  /// For `minimums` it stands for the whole network: it uses threads, and has work budgets per area.
   Reservations(const Network& network, const Tunables& tunables, const ForecastHorizon& horizon,
-               bool is_whole_network);
+               Constraint constraint);
 
   AccountTable& get_accounts() { return accounts_; }
   ForecastWindow& get_window() { return window_; }
@@ -39,9 +39,12 @@ class Reservations {
 
   /// It ends the validity of earlier surveys.
   std::vector<Survey> survey_tiles(std::span<TileAccount* const> accounts);
-  /// If the demand of `account` fits under `constraint`, its quota then covers the demand. `survey`
-  /// is null, or of `account` with about this demand.
-  Fit try_reserve(TileAccount& account, Constraint constraint, const Survey* survey);
+  /// If the demand of `account` fits, its quota then covers the demand. `survey` is null, or of
+  /// `account` with about this demand. With `needs_current_limit`, the limit of a tile that fits is
+  /// then about current.
+  Fit try_reserve(TileAccount& account, const Survey* survey, bool needs_current_limit = false);
+  /// Returns a lower estimate of the further floors that fit, in reference units.
+  double estimate_spare_load(const TileAccount& account);
   /// Works on the local samples that `account` lacks, or on an unfinished scan, for a bounded time.
   /// It ends the validity of surveys.
   void continue_scan(const TileAccount& account);
@@ -49,6 +52,7 @@ class Reservations {
 
   /// The work is unbounded.
   void reserve_backlog();
+  bool has_many_paths(TileId tile) { return surveyor_.has_many_paths(tile); }
   /// Updates the outlook and the limits. See `TileSurveyor::survey_tiles`.
   void refresh_account(TileAccount& account, bool needs_own_search);
   ShortfallSearch make_shortfall_search(const GatewayPool& gateway_pool, bool tolerates_error);
@@ -60,17 +64,18 @@ class Reservations {
   };
 
   /// Also counts the quotas that other tiles have reserved since `survey`.
-  void update_limits(const Survey& survey);
-  std::optional<Fit> test_quota(TileAccount& account, Constraint constraint,
-                                const SatelliteLoad& load);
-  void handle_refusal(const TileAccount& account, Constraint constraint);
+  void update_limit(const Survey& survey);
+  std::optional<Fit> test_quota(TileAccount& account, bool needs_current_limit);
+  /// False if loads that came without a request can have taken the capacity of the tile's quota.
+  bool is_quota_current(TileAccount& account, double required, bool needs_current_limit);
+  void handle_refusal(const TileAccount& account);
   bool needs_scan(const TileAccount& account) const;
   /// Reserves for a bounded part of the nearby backlog that could change the surveyed tile's
   /// answer. Returns true if there was any.
-  bool reserve_for_competitors(const TileAccount& account, const SatelliteLoad& load);
+  bool reserve_for_competitors(const TileAccount& account, double required);
   /// Returns the work done, in links.
   std::size_t reserve_unconditionally(std::span<const std::uint32_t> account_indexes);
-  void grow_surveyed_quotas(const Survey& survey);
+  void grow_surveyed_quota(const Survey& survey);
   std::size_t get_max_survey_count() const;
 
   const Network& network_;

@@ -7,7 +7,7 @@
 
 namespace skylease::forecast {
 
-/// Returns the distinct gateways of the bent pipes among `links`, ascending. Requires routes.
+/// Returns the distinct gateways of the bent pipes among `links`. Requires routes.
 boost::container::small_vector<GatewayId, 16> list_gateways(TileLinks links);
 
 /// The room of each beam, feeder and gateway for one tile, in its reference units. The links that
@@ -24,13 +24,13 @@ class RouteRoom {
   /// `links` have routes.
   RouteRoom(TileLinks links, const Efficiency& efficiency, Constraint constraint,
             const auto& get_beam_units, const auto& get_feeder_kbps, const auto& get_gateway_kbps)
-      : links_(links), constraint_(constraint), gateways_(list_gateways(links)) {
+      : links_(links), constraint_(constraint) {
     const double units_per_kbps = 1 / std::max<double>(efficiency.kbps_per_unit, 1e-3);
     for (const TileLink& link : links) {
       capacities_.push_back(std::min<double>(get_beam_units(link) * efficiency[link.snr_bin],
                                              get_feeder_kbps(link) * units_per_kbps));
     }
-    for (const GatewayId gateway : gateways_)
+    for (const GatewayId gateway : index_gateways())
       gateway_parts_.push_back(get_gateway_kbps(gateway) * units_per_kbps);
     divide_gateways();
   }
@@ -46,11 +46,15 @@ class RouteRoom {
   /// The index of no gateway.
   static constexpr std::size_t no_failure = std::numeric_limits<std::size_t>::max();
 
+  /// Fills the indexes, and returns the result of `list_gateways`.
+  boost::container::small_vector<GatewayId, 16> index_gateways();
   void divide_gateways();
   /// Returns the number of gateways whose failure counts: all or none.
   std::size_t count_gateway_failures() const;
-  /// Calls `visit` with the index of each gateway of a link but `failed_index`.
-  void visit_gateways(std::size_t link_index, std::size_t failed_index, const auto& visit) const;
+  std::span<const std::uint16_t> get_gateway_indexes(std::size_t link_index) const {
+    return {gateway_indexes_.data() + offsets_[link_index],
+            gateway_indexes_.data() + offsets_[link_index + 1]};
+  }
   /// Returns the sum of a link's parts of its gateways, without the one at `failed_index`.
   double sum_gateway_parts(std::size_t link_index, std::size_t failed_index) const;
   void raise_gateway_loads(std::span<const float> link_loads, std::size_t failed_index,
@@ -58,7 +62,10 @@ class RouteRoom {
 
   TileLinks links_;
   Constraint constraint_;
-  boost::container::small_vector<GatewayId, 16> gateways_;
+  /// Those of link i are from `offsets_[i]` to `offsets_[i + 1]`.
+  boost::container::small_vector<std::uint16_t, 256> gateway_indexes_;
+  boost::container::small_vector<std::uint32_t, 33> offsets_;
+  boost::container::small_vector<double, 32> part_sums_;  ///< By link; infinite without gateways.
   boost::container::small_vector<double, 16> gateway_parts_;  ///< For each link that sees it.
   boost::container::small_vector<double, 32> capacities_;     ///< By link, without a failure.
 };

@@ -26,9 +26,9 @@ std::vector<AccessNodeId> find_satellites_near(const Network& network, Epoch epo
 
 }  // namespace
 
-RegularSample::RegularSample(const Network& network, Epoch epoch,
+RegularSample::RegularSample(const Network& network, Epoch epoch, Constraint constraint,
                              const FootprintTable& footprint_table)
-    : Sample{epoch}, network_(&network), footprint_table_(&footprint_table), routes_{&network} {}
+    : Sample{epoch, false, BeamLedger(constraint)}, network_(&network), footprint_table_(&footprint_table), routes_{&network} {}
 
 void RegularSample::add_group(std::uint32_t group, const OrbitTable& orbits) {
   std::vector<std::uint32_t>& group_slots = slots_by_group_[group];
@@ -103,7 +103,7 @@ LocalArea::LocalArea(const Network& network, const FootprintTable& table, const 
   });
   samples.reserve(epochs.size());
   for (std::size_t index = 0; index < epochs.size(); ++index) {
-    samples.push_back({{.epoch = epochs[index], .is_local = true},
+    samples.push_back({{epochs[index], true, BeamLedger(Constraint::minimums)},
                        LocalSky(network, epochs[index], satellites[index])});
   }
 }

@@ -31,19 +31,15 @@ inline bool competes_with_area(const Vec3& centre, const Vec3& position) {
 inline std::uint32_t get_sector(TileId tile) { return get_tile_group(tile) / groups_per_sector; }
 
 struct Sample {
-  bool checks_constraint(Constraint constraint) const {
-    return !is_local || constraint == Constraint::minimums;
-  }
-
   Epoch epoch = 0;
   bool is_local = false;
-  PerConstraint<BeamLedger> ledgers = make_empty_ledgers();
+  BeamLedger ledger;
 };
 
 /// One of the equidistant instants of the first orbit. It applies to all tiles.
 class RegularSample : public Sample {
  public:
-  RegularSample(const Network& network, Epoch epoch, const FootprintTable& footprint_table);
+  RegularSample(const Network& network, Epoch epoch, Constraint constraint, const FootprintTable& footprint_table);
 
   /// Finds the satellites near `group`. `orbits` has this instant.
   void add_group(std::uint32_t group, const OrbitTable& orbits);

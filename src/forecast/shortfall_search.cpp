@@ -39,7 +39,7 @@ std::optional<std::size_t> ShortfallSearch::run_step(Epoch epoch) {
   }
   if (contended_accounts_.empty()) return std::nullopt;
   const Vec3 centre = std::ranges::max(contended_accounts_, {}, [](const TileAccount* account) {
-                        return account->get_required(Constraint::minimums);
+                        return account->get_required();
                       })->centre;
   std::erase_if(contended_accounts_,
                 [&](const TileAccount* account) { return is_in_area(centre, account->centre); });
@@ -63,7 +63,7 @@ std::size_t ShortfallSearch::check_account(std::uint32_t index, Epoch epoch) {
                   find_cell_retirement(network_, account.centre, epoch));
   }
   if (!account.is_covered) return work;
-  const double required = account.get_required(Constraint::minimums, load);
+  const double required = account.get_required(load);
   if ((1 - get_tolerance(0)) * required > outlook.surviving_capacity)
     record_excess(account, 1 - outlook.surviving_capacity / required, outlook.tightest.epoch);
   if (outlook.is_contended) contended_accounts_.push_back(&account);

@@ -7,10 +7,7 @@ namespace {
 
 constexpr double infinity = std::numeric_limits<double>::infinity();
 
-/// The tightest instants are searched for a tile that is heavy, or that sees at most this many
-/// satellites at a sample.
-constexpr std::size_t sparse_satellite_count = 4;
-/// For other tiles, the assumed capacity of the orbit's tightest instant over that of the tightest
+/// For tiles without their own search, the assumed capacity of the orbit's tightest instant over that of the tightest
 /// sample. The centre of their tile group stands for them in the later orbits.
 constexpr double default_derating = 0.9;
 /// Above this many satellites in view, the later orbits differ from the first by about the same
@@ -88,9 +85,10 @@ void merge_into_outlook(TileLinks links, Outlook& outlook) {
   outlook.min_path_count = std::min(outlook.min_path_count, links.count_paths());
   merge_link_snrs(links, std::nullopt, outlook);
   if (links.routes == nullptr) return;
-  for (const GatewayId gateway : list_gateways(links)) merge_link_snrs(links, gateway, outlook);
-  for (const TileLink& link : links)
+  for (const TileLink& link : links) {
     outlook.min_feeder_kbps = std::min(outlook.min_feeder_kbps, links.get_route(link).feeder_kbps);
+    if (const auto gateway = links.find_sole_gateway(link)) merge_link_snrs(links, gateway, outlook);
+  }
 }
 
 /// `position` is in the group of `tile`.
@@ -103,40 +101,77 @@ LinkLists find_regular_links(const ForecastWindow& window, TileId tile, const Ve
 }
 
 /// Returns the least free capacity and its instant, or infinity and null.
-std::pair<double, const Survey::Instant*> find_free_capacity(const Survey& survey,
-                                                             Constraint constraint) {
-  const Efficiency& efficiency = survey.account->get_quota(constraint).efficiency;
+std::pair<double, const Survey::Instant*> find_fullest_instant(const Survey& survey) {
+  const Efficiency& efficiency = survey.account->quota.efficiency;
   std::pair<double, const Survey::Instant*> least{infinity, nullptr};
   for (const Survey::Instant& instant : survey.instants) {
     const auto& [sample, links] = instant;
-    if (links.empty() || !sample->checks_constraint(constraint)) continue;
+    if (links.empty()) continue;
     const double capacity =
-        sample->ledgers[to_index(constraint)].get_free_capacity(links, efficiency);
+        sample->ledger.get_free_capacity(links, efficiency);
     if (capacity < least.first) least = {capacity, &instant};
   }
   return least;
 }
 
+void survey_floors(Survey& survey) {
+  TileAccount& account = *survey.account;
+  const auto& [minimum_profile, best_effort_profile] = account.demand.get_profiles();
+  UnitProfile profile{};
+  std::ranges::transform(minimum_profile, best_effort_profile, profile.begin(), std::plus{});
+  const auto [minimum_kbps, best_effort_kbps] = account.demand.get_backhaul_kbps();
+  const Efficiency& efficiency = account.quota.efficiency =
+      get_efficiency(profile, minimum_kbps + best_effort_kbps);
+  double& capacity = survey.sampled_capacity = infinity;
+  std::size_t& path_count = account.outlook.min_path_count = std::numeric_limits<std::size_t>::max();
+  for (const auto& [sample, links] : survey.instants) {
+    path_count = std::min(path_count, links.count_paths());
+    if (!links.empty())
+      capacity = std::min(capacity, get_empty_capacity(links, efficiency, Constraint::floors));
+  }
+  if (capacity == infinity)
+    capacity = find_tightest_capacity(account.tight_instants, efficiency, Constraint::floors);
+}
+
 }  // namespace
 
-std::vector<Survey> TileSurveyor::survey_tiles(std::span<TileAccount* const> accounts, Epoch epoch,
-                                               bool needs_own_search) {
+void TileSurveyor::discard_outdated_instants() {
   const std::uint32_t revision = window_.get_later_orbits().get_revision();
   if (std::exchange(shared_revision_, revision) != revision) {
     instants_by_group_.clear();
     instants_by_sector_.clear();
+    min_pass_counts_by_group_.clear();
     centres_by_group_.clear();
   }
   if (std::exchange(centres_start_epoch_, window_.get_start_epoch()) != window_.get_start_epoch())
     centres_by_group_.clear();
+}
+
+bool TileSurveyor::has_many_paths(TileId tile) {
+  if (!window_.avoids_only_in_line_events()) return false;
+  discard_outdated_instants();
+  window_.add_tiles({&tile, 1});
+  const LinkLists lists = find_regular_links(window_, tile, get_tile_centre(tile));
+  for (std::size_t index = 0; index < regular_sample_count; ++index) {
+    if (lists.get_list(index, {}).size() <= sparse_path_count) return false;
+  }
+  const OrbitTable& orbits = window_.get_later_orbits();
+  if (orbits.is_empty()) return true;
+  const auto [entry, inserted] = min_pass_counts_by_group_.try_emplace(get_tile_group(tile));
+  if (inserted) entry->second = orbits.count_fewest_passes(get_tile_group_centre(entry->first));
+  return entry->second > int{sparse_path_count} + in_line_satellite_count;
+}
+
+std::vector<Survey> TileSurveyor::survey_tiles(std::span<TileAccount* const> accounts, Epoch epoch,
+                                               bool needs_own_search) {
+  discard_outdated_instants();
   // The parallel tasks fill these entries, but insert none.
   std::vector<Survey> surveys;
   std::vector<TileId> tiles;
   for (TileAccount* account : accounts) {
     tiles.push_back(account->tile);
-    Survey& survey = surveys.emplace_back(
-        Survey{account, needs_own_search || account->demand.get_satellite_load().has_minimums()});
-    if (!survey.has_minimums) continue;
+    Survey& survey = surveys.emplace_back(Survey{account});
+    if (account->constraint == Constraint::floors) continue;
     instants_by_group_.try_emplace(get_tile_group(account->tile));
     centres_by_group_.try_emplace(get_tile_group(account->tile));
     instants_by_sector_.try_emplace(get_sector(account->tile));
@@ -154,9 +189,13 @@ std::vector<Survey> TileSurveyor::survey_tiles(std::span<TileAccount* const> acc
       surveys.size(), search_work_factor * window_.get_satellite_count(), [&](std::size_t index) {
         Survey& survey = *sorted_surveys[index];
         find_links(survey);
-        survey_floors(survey, epoch);
-        if (survey.has_minimums) survey_minimums(survey, epoch, needs_own_search);
-        survey.free_capacities = find_free_capacities(survey);
+        update_coverage(survey, epoch);
+        if (survey.account->constraint == Constraint::floors) {
+          survey_floors(survey);
+        } else {
+          survey_minimums(survey, epoch, needs_own_search);
+        }
+        survey.free_capacity = find_free_capacity(survey);
       });
   return surveys;
 }
@@ -178,31 +217,14 @@ void TileSurveyor::find_links(Survey& survey) const {
   }
 }
 
-void TileSurveyor::survey_floors(Survey& survey, Epoch epoch) const {
+void TileSurveyor::update_coverage(Survey& survey, Epoch epoch) const {
   TileAccount& account = *survey.account;
   account.is_covered = std::ranges::any_of(
       survey.instants, [](const Survey::Instant& instant) { return !instant.links.empty(); });
-  const bool is_sampled = account.is_covered;
-  if (!is_sampled) {
-    // A short pass can lie between two samples.
-    survey.work += refresh_tight_instants(account, epoch);
-    account.is_covered = !account.tight_instants.covered.empty();
-  }
-  if (!account.counts_floors) return;
-  const auto& [minimum_profile, best_effort_profile] = account.demand.get_profiles();
-  UnitProfile profile{};
-  std::ranges::transform(minimum_profile, best_effort_profile, profile.begin(), std::plus{});
-  Efficiency& efficiency = account.quotas[to_index(Constraint::floors)].efficiency;
-  const auto [minimum_kbps, best_effort_kbps] = account.demand.get_backhaul_kbps();
-  efficiency = get_efficiency(profile, minimum_kbps + best_effort_kbps);
-  double& capacity = survey.sampled_capacities[to_index(Constraint::floors)];
-  capacity = is_sampled
-                 ? infinity
-                 : find_tightest_capacity(account.tight_instants, efficiency, Constraint::floors);
-  for (const auto& [sample, links] : std::span(survey.instants).first(regular_sample_count)) {
-    if (!links.empty())
-      capacity = std::min(capacity, get_empty_capacity(links, efficiency, Constraint::floors));
-  }
+  if (account.is_covered) return;
+  // A short pass can lie between two samples.
+  survey.work += refresh_tight_instants(account, epoch);
+  account.is_covered = !account.tight_instants.covered.empty();
 }
 
 void TileSurveyor::survey_minimums(Survey& survey, Epoch epoch, bool needs_own_search) const {
@@ -231,9 +253,9 @@ void TileSurveyor::survey_minimums(Survey& survey, Epoch epoch, bool needs_own_s
     outlook.tightest = {sample->epoch, links.size()};
     survey.tightest_links = links;
   }
-  survey.sampled_capacities[to_index(Constraint::minimums)] = sampled;
+  survey.sampled_capacity = sampled;
   double surviving = sampled;
-  const auto merge_instants = [&](const TightInstants& instants, bool is_own_search) {
+  const auto merge_instants = [&](const TightInstants& instants) {
     if (instants.covered.empty() && !instants.gap_epoch) return;
     if (instants.get_min_path_count() <= outlook.min_path_count) {
       outlook.min_path_count = instants.get_min_path_count();
@@ -247,7 +269,6 @@ void TileSurveyor::survey_minimums(Survey& survey, Epoch epoch, bool needs_own_s
       surviving = capacity;
       outlook.tightest = {instant.epoch, links.size()};
       survey.tightest_links = links;
-      if (is_own_search) add_surviving_links(links, account.limiting_links.emplace());
     }
     intact = std::min(intact, find_tightest_capacity(instants, efficiency, Constraint::floors));
   };
@@ -257,24 +278,24 @@ void TileSurveyor::survey_minimums(Survey& survey, Epoch epoch, bool needs_own_s
           ? nullptr
           : find_sector_instants(account, epoch, work);
   const bool is_dense = is_derating_ && outlook.min_path_count > dense_satellite_count;
-  if (needs_own_search || outlook.min_path_count <= sparse_satellite_count ||
+  if (needs_own_search || outlook.min_path_count <= sparse_path_count ||
       profile[reference_bin] >= heavy_load_fraction * sampled ||
       (is_derating_ && outlook.is_contended && !is_dense) ||
       (!sector &&
-       find_group_instants(account.tile, work).get_min_path_count() <= sparse_satellite_count)) {
+       find_group_instants(account.tile, work).get_min_path_count() <= sparse_path_count)) {
     if (!sector) {
       work += refresh_later_instants(account);
-      merge_instants(account.later_instants, /*is_own_search=*/true);
+      merge_instants(account.later_instants);
     }
     work += refresh_tight_instants(account, epoch);
-    merge_instants(account.tight_instants, /*is_own_search=*/true);
+    merge_instants(account.tight_instants);
   } else {
     const double derating = is_dense && outlook.is_contended
                                 ? find_group_derating(account.tile, efficiency, epoch, work)
                                 : default_derating;
     surviving *= derating;
     intact *= derating;
-    if (!sector) merge_instants(find_group_instants(account.tile, work), /*is_own_search=*/false);
+    if (!sector) merge_instants(find_group_instants(account.tile, work));
   }
   if (sector) {
     const auto [capacity, instant] = find_tightest_instant(sector->later, efficiency);
@@ -285,31 +306,25 @@ void TileSurveyor::survey_minimums(Survey& survey, Epoch epoch, bool needs_own_s
   }
   outlook.surviving_capacity = surviving;
   outlook.surviving_fraction = surviving / intact;
-  account.quotas[to_index(Constraint::minimums)].efficiency =
+  account.quota.efficiency =
       is_derating_ && sampled < infinity
           ? get_efficiency(profile, backhaul_kbps, surviving / sampled)
           : efficiency;
 }
 
-void TileSurveyor::update_limits(const Survey& survey, const PerConstraint<double>& free_capacities,
-                                 Epoch epoch) const {
+void TileSurveyor::update_limit(const Survey& survey, double free_capacity, Epoch epoch) const {
   TileAccount& account = *survey.account;
-  const auto [sampled, floor_capacity] = survey.sampled_capacities;
-  Quota& floors = account.quotas[to_index(Constraint::floors)];
-  Quota& quota = account.quotas[to_index(Constraint::minimums)];
-  floors.survey_epoch = epoch;
-  if (survey.has_minimums) quota.survey_epoch = epoch;
+  const double sampled = survey.sampled_capacity;
+  Quota& quota = account.quota;
+  quota.survey_epoch = epoch;
   if (!account.is_covered) {
-    floors.limit = quota.limit = 0;
+    quota.limit = 0;
     return;
   }
-  if (account.counts_floors)
-    floors.update_limit(floor_capacity, free_capacities[to_index(Constraint::floors)]);
-  if (!survey.has_minimums) return;
+  if (account.constraint == Constraint::floors) return quota.update_limit(sampled, free_capacity);
   Outlook& outlook = account.outlook;
   const double surviving = outlook.surviving_capacity;
-  const double free_capacity = free_capacities[to_index(Constraint::minimums)];
-  const double required = account.get_required(Constraint::minimums);
+  const double required = account.get_required();
   const double used_capacity = sampled < infinity ? sampled - free_capacity : quota.reserved;
   outlook.is_contended =
       used_capacity + std::max(0.0, required - quota.reserved) > contended_fraction * surviving;
@@ -388,25 +403,21 @@ std::size_t TileSurveyor::get_search_work(const TightInstants& instants) const {
   return search_work_factor * window_.get_satellite_count() + frame_work * instants.frame_count;
 }
 
-PerConstraint<double> find_free_capacities(const Survey& survey) {
-  return {survey.has_minimums ? find_free_capacity(survey, Constraint::minimums).first : infinity,
-          survey.account->counts_floors ? find_free_capacity(survey, Constraint::floors).first
-                                        : infinity};
-}
+double find_free_capacity(const Survey& survey) { return find_fullest_instant(survey).first; }
 
 Bottleneck find_bottleneck(const Survey& survey) {
   const TileAccount& account = *survey.account;
-  const Quota& quota = account.get_quota(Constraint::minimums);
+  const Quota& quota = account.quota;
   // The limit that binds has at most this much more room than the tightest.
   constexpr double tolerance = 1.01;
-  const double excess_load = account.get_required(Constraint::minimums) - quota.limit;
-  const auto [free_capacity, instant] = find_free_capacity(survey, Constraint::minimums);
+  const double excess_load = account.get_required() - quota.limit;
+  const auto [free_capacity, instant] = find_fullest_instant(survey);
   const bool is_alone = instant == nullptr || quota.limit >= account.outlook.surviving_capacity;
   Bottleneck bottleneck =
       is_alone ? BeamLedger(Constraint::minimums)
                      .find_bottleneck(survey.tightest_links, quota.efficiency,
                                       tolerance * quota.limit + excess_load)
-               : instant->sample->ledgers[to_index(Constraint::minimums)].find_bottleneck(
+               : instant->sample->ledger.find_bottleneck(
                      instant->links, quota.efficiency,
                      tolerance * std::max(free_capacity, 0.0) + excess_load);
   bottleneck.epoch = is_alone ? account.outlook.tightest.epoch : instant->sample->epoch;
@@ -419,32 +430,19 @@ std::size_t sum_work(std::span<const Survey> surveys) {
   return work;
 }
 
-double grow_quotas(const Survey& survey) {
-  double max_growth = 0;
-  TileAccount& account = *survey.account;
-  const SatelliteLoad load = account.demand.get_satellite_load();
-  for (const Constraint constraint : all_constraints) {
-    Quota& quota = account.quotas[to_index(constraint)];
-    const double required = account.get_required(constraint, load);
-    if (required <= quota.reserved) {
-      continue;
-    }
-    const double waiting_load =
-        required * survey.waiting_count / std::max(1U, account.minimum_counts.total);
-    const double target =
-        quota.is_verified ? get_target_quota(required, quota.limit, waiting_load) : required;
-    for (const auto& [sample, links] : survey.instants) {
-      if (!sample->checks_constraint(constraint)) continue;
-      sample->ledgers[to_index(constraint)].reserve_load(links, quota.efficiency,
-                                                         target - quota.reserved);
-    }
-    for (const auto& [area, links] : survey.areas)
-      area->is_changed |= constraint == Constraint::minimums;
-    max_growth = std::max(max_growth, target - quota.reserved);
-    quota.reserved = target;
-    quota.overdraft = std::max(0.0, target - quota.limit);
-  }
-  return max_growth;
+double grow_quota(const Survey& survey) {
+  Quota& quota = survey.account->quota;
+  const double required = survey.account->get_required();
+  if (required <= quota.reserved) return 0;
+  const double waiting_load =
+      required * survey.waiting_count / std::max(1U, survey.account->minimum_counts.total);
+  const double target =
+      quota.is_verified ? get_target_quota(required, quota.limit, waiting_load) : required;
+  for (const auto& [sample, links] : survey.instants)
+    sample->ledger.reserve_load(links, quota.efficiency, target - quota.reserved);
+  for (const auto& [area, links] : survey.areas) area->is_changed = true;
+  quota.overdraft = std::max(0.0, target - quota.limit);
+  return target - std::exchange(quota.reserved, target);
 }
 
 }  // namespace skylease::forecast

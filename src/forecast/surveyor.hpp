@@ -5,6 +5,10 @@
 
 namespace skylease::forecast {
 
+/// The tightest instants are searched for a tile that is heavy, or that has at most this many paths
+/// at a sample or at the centre of its group.
+inline constexpr std::size_t sparse_path_count = 4;
+
 /// A tile's links at every sample that applies to it. It is valid until the window's samples
 /// change.
 struct Survey {
@@ -14,15 +18,14 @@ struct Survey {
   };
 
   TileAccount* account = nullptr;
-  bool has_minimums = false;
   LinkLists regular_links;
   std::vector<std::pair<LocalArea*, LinkLists*>> areas;
   std::vector<Instant> instants;  ///< The regular samples come first.
-  /// The least capacities on empty beams at these instants; infinite if none is covered.
-  PerConstraint<double> sampled_capacities{};
+  /// The least capacity on empty beams at these instants; infinite if none is covered.
+  double sampled_capacity = 0;
   TileLinks tightest_links;                 ///< At `Outlook::tightest`.
-  PerConstraint<double> free_capacities{};  ///< In the ledgers, when they were last read.
-  /// The tile's further requests for minimums that the caller has.
+  double free_capacity = 0;  ///< In the ledgers, at the time of the survey.
+  /// The tile's further requests that the caller has.
   std::size_t waiting_count = 0;
   std::size_t growth_index = 0;  ///< The caller's count of reservations at that time.
   std::size_t work = 0;          ///< In links. Only its sum over one call is deterministic.
@@ -40,9 +43,10 @@ class TileSurveyor {
   /// `needs_own_search` it finds `outlook.tightest` exactly, however small the minimums are.
   std::vector<Survey> survey_tiles(std::span<TileAccount* const> accounts, Epoch epoch,
                                    bool needs_own_search = false);
-  /// Sets the limit of each surveyed constraint from `free_capacities`.
-  void update_limits(const Survey& survey, const PerConstraint<double>& free_capacities,
-                     Epoch epoch) const;
+  /// True if a survey would find more than `sparse_path_count` paths whatever the in-line events,
+  /// which takes far less time to find out.
+  bool has_many_paths(TileId tile);
+  void update_limit(const Survey& survey, double free_capacity, Epoch epoch) const;
 
  private:
   /// At the centre of a sector under a dense sky.
@@ -57,8 +61,9 @@ class TileSurveyor {
     TightInstants instants;
   };
 
+  void discard_outdated_instants();
   void find_links(Survey& survey) const;
-  void survey_floors(Survey& survey, Epoch epoch) const;
+  void update_coverage(Survey& survey, Epoch epoch) const;
   void survey_minimums(Survey& survey, Epoch epoch, bool needs_own_search) const;
   std::size_t refresh_tight_instants(TileAccount& account, Epoch epoch) const;
   std::size_t refresh_later_instants(TileAccount& account) const;
@@ -77,19 +82,20 @@ class TileSurveyor {
   bool is_derating_;
   std::map<std::uint32_t, Memo<TightInstants>> instants_by_group_;
   std::map<std::uint32_t, Memo<SectorInstants>> instants_by_sector_;
+  boost::unordered_flat_map<std::uint32_t, int> min_pass_counts_by_group_;
   std::uint32_t shared_revision_ = 0;  ///< Of the later orbits in which those were searched.
   std::map<std::uint32_t, Memo<GroupCentre>> centres_by_group_;
   Epoch centres_start_epoch_ = 0;  ///< Of the window in which those were searched.
 };
 
 /// Reads the ledgers.
-PerConstraint<double> find_free_capacities(const Survey& survey);
+double find_free_capacity(const Survey& survey);
 /// Returns what keeps the minimums of the surveyed tile from exceeding its limit.
 Bottleneck find_bottleneck(const Survey& survey);
 std::size_t sum_work(std::span<const Survey> surveys);
 
-/// Raises the quotas of the surveyed tile to its demand, whether or not that fits. A verified quota
-/// also gets a chunk of the remaining capacity for later requests. Returns the greatest growth.
-double grow_quotas(const Survey& survey);
+/// Raises the quota of the surveyed tile to its demand, whether or not that fits. A verified quota
+/// also gets a chunk of the remaining capacity for later requests. Returns the growth.
+double grow_quota(const Survey& survey);
 
 }  // namespace skylease::forecast

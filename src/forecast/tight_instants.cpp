@@ -10,8 +10,6 @@ constexpr std::size_t max_tight_period_count = 24;
 /// reduce the searches of a tile under more than about 100.
 constexpr std::size_t max_searched_pair_count = 1'000'000;
 constexpr std::size_t max_tight_pair_count = 400'000;
-/// Two pairs of satellites can be in line at once, because shells are symmetric.
-constexpr int in_line_satellite_count = 4;
 /// One in-line event leaves two of this many satellites.
 constexpr int safe_satellite_count = 4;
 

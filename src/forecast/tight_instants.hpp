@@ -8,6 +8,9 @@
 
 namespace skylease::forecast {
 
+/// Two pairs of satellites can be in line at once, because shells are symmetric.
+inline constexpr int in_line_satellite_count = 4;
+
 struct TightInstants {
   /// A covered instant.
   struct Instant {

@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "topology/backhaul.hpp"
+
 namespace skylease::forecast {
 namespace {
 
@@ -42,10 +44,11 @@ Epoch find_next_change(const Network& network, Epoch epoch) {
 }  // namespace
 
 ForecastWindow::ForecastWindow(const Network& network, const ForecastHorizon& horizon,
-                               Workers workers)
+                               Constraint constraint)
     : network_(network),
       horizon_(horizon),
-      workers_(workers),
+      constraint_(constraint),
+      workers_(constraint == Constraint::minimums),
       interval_epochs_(get_sample_interval(network)) {}
 
 ForecastWindow::Change ForecastWindow::advance_to(Epoch epoch) {
@@ -82,6 +85,10 @@ ForecastWindow::Change ForecastWindow::advance_to(Epoch epoch) {
   return Change::rolled;
 }
 
+bool ForecastWindow::avoids_only_in_line_events() const {
+  return network_.gso_avoidance_deg == 0 && !has_bent_pipes(network_);
+}
+
 void ForecastWindow::move_first_orbit(Epoch start_epoch) {
   first_orbit_.set_range(start_epoch,
                          start_epoch + Epoch{regular_sample_count - 1} * interval_epochs_,
@@ -104,7 +111,7 @@ void ForecastWindow::add_missing_samples() {
   const std::size_t first_index = samples_.size();
   while (samples_.size() < regular_sample_count) {
     samples_.emplace_back(network_, get_start_epoch() + std::ssize(samples_) * interval_epochs_,
-                          footprint_table_);
+                          constraint_, footprint_table_);
   }
   add_groups(std::vector(groups_.begin(), groups_.end()), first_index);
 }
@@ -140,21 +147,12 @@ TightInstants ForecastWindow::find_later_tight_instants(const Vec3& centre) cons
                                         .ignored_time_share = horizon_.ignored_time_share});
 }
 
-void add_surviving_links(TileLinks links, SnrHistogram& histogram) {
-  for (const TileLink& link : links) ++histogram[link.snr_bin];
-  if (links.size() < 2) return;
-  --histogram[std::ranges::max(links, {}, [](TileLink link) { return link.snr_bin; }).snr_bin];
-}
-
-SnrHistogram ForecastWindow::count_surviving_links(TileId tile, const Vec3& centre) {
-  SnrHistogram histogram{};
-  std::vector<TileLink> links;
+SnrHistogram ForecastWindow::count_links(TileId tile, const Vec3& centre) {
   add_tiles({&tile, 1});
-  for (const RegularSample& sample : samples_) {
-    links.clear();
-    sample.append_links(tile, centre, links);
-    add_surviving_links({links, sample.get_routes()}, histogram);
-  }
+  std::vector<TileLink> links;
+  for (const RegularSample& sample : samples_) sample.append_links(tile, centre, links);
+  SnrHistogram histogram{};
+  for (const TileLink& link : links) ++histogram[link.snr_bin];
   return histogram;
 }
 

@@ -14,16 +14,13 @@ namespace skylease::forecast {
 /// Odd, so that the regular samples form whole arcs of three.
 inline constexpr std::size_t regular_sample_count = 33;
 
-/// Counts the `links` of one instant that remain after the loss of the best one.
-void add_surviving_links(TileLinks links, SnrHistogram& histogram);
-
 /// Its const methods are thread-safe.
 class ForecastWindow {
  public:
   enum class Change { none, rolled, restarting, restarted };
 
   explicit ForecastWindow(const Network& network, const ForecastHorizon& horizon = {},
-                          Workers workers = Workers());
+                          Constraint constraint = Constraint::floors);
 
   /// Makes the samples span one orbit from `epoch`. Rolling replaces the oldest sample by one
   /// without quotas. The first call, a jump in `epoch` and a satellite's start or new orbit restart
@@ -44,7 +41,10 @@ class ForecastWindow {
   Epoch get_end_epoch() const { return first_orbit_.get_end_epoch(); }
   std::size_t get_satellite_count() const { return network_.satellites.size(); }
 
+  bool avoids_only_in_line_events() const;
   const FootprintTable& get_footprint_table() const { return footprint_table_; }
+  Constraint get_constraint() const { return constraint_; }
+  /// Only a window for minimums has parallel workers.
   const Workers& get_workers() const { return workers_; }
   const ForecastHorizon& get_horizon() const { return horizon_; }
   /// They have no ledgers. They start no later than the samples end, and move on twice per orbit.
@@ -58,8 +58,8 @@ class ForecastWindow {
   TightInstants find_tight_instants(const Vec3& centre, Epoch epoch) const;
   /// The same in the later orbits, with less effort for avoided satellites: a scan finds those.
   TightInstants find_later_tight_instants(const Vec3& centre) const;
-  /// Applies `add_surviving_links` to every regular sample.
-  SnrHistogram count_surviving_links(TileId tile, const Vec3& centre);
+  /// Counts the links of all regular samples.
+  SnrHistogram count_links(TileId tile, const Vec3& centre);
 
  private:
   void move_first_orbit(Epoch start_epoch);
@@ -71,6 +71,7 @@ class ForecastWindow {
 
   const Network& network_;
   ForecastHorizon horizon_;
+  Constraint constraint_;
   Workers workers_;
   std::uint32_t revision_ = network_.revision;
   Epoch interval_epochs_;

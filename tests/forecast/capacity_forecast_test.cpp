@@ -20,32 +20,47 @@ AdmissionLoad make_load(const ServiceTerms& terms, const LatLon& position = city
   return {.tile = get_tile(to_position(position)), .terms = terms};
 }
 
+/// The registry's forecast of minimums, and the forecast of the first town's region.
 struct Fixture {
-  explicit Fixture(const TestNetworkOptions& options = {.towns = {city}})
+  explicit Fixture(const TestNetworkOptions& options = {.towns = {city}},
+                   const Tunables& tunables = {})
       : network(make_test_network(options)),
-        forecast(network, {},
-                 network.get_tile_region(get_tile(to_position(options.towns.front())))) {}
+        minimums(network, tunables, ForecastHorizon{}),
+        region(network, tunables,
+               network.get_tile_region(get_tile(to_position(options.towns.front())))) {}
 
   AdmissionVerdict evaluate_request(const AdmissionLoad& load) {
-    return forecast.evaluate_request(load, epoch);
+    return (load.terms.min_rate_bps > 0 ? minimums : region).evaluate_request(load, epoch);
+  }
+
+  void add_load(const AdmissionLoad& load) {
+    if (load.terms.min_rate_bps > 0) minimums.add_load(load);
+    region.add_load(load);
+  }
+
+  void remove_load(const AdmissionLoad& load) {
+    if (load.terms.min_rate_bps > 0) minimums.remove_load(load);
+    region.remove_load(load);
   }
 
   int admit_until_refused(const AdmissionLoad& load) {
     int admitted_count = 0;
     for (; evaluate_request(load).admitted && admitted_count < 1'000'000; ++admitted_count) {
-      forecast.add_load(load);
+      add_load(load);
     }
     return admitted_count;
   }
 
   void advance_epochs(Epoch epoch_count) {
     for (const Epoch end_epoch = epoch + epoch_count; epoch < end_epoch;) {
-      forecast.advance_epoch(++epoch);
+      minimums.advance_epoch(++epoch);
+      region.advance_epoch(epoch);
     }
   }
 
   Network network;
-  CapacityForecast forecast;
+  CapacityForecast minimums;
+  CapacityForecast region;
   Epoch epoch = -15;
 };
 
@@ -57,7 +72,7 @@ void admit_equatorial_city(FrequencyPlan plan, int user_count) {
     AdmissionLoad load = make_load({.min_rate_bps = user % 100 == 0 ? 256'000U : 0});
     load.loss_db = static_cast<float>(random.draw_uniform(0, 3));
     ASSERT_EQ(fixture.evaluate_request(load), admitted) << "user " << user;
-    fixture.forecast.add_load(load);
+    fixture.add_load(load);
     fixture.advance_epochs(user % 2000 == 0 ? 1 : 0);
   }
 }
@@ -100,31 +115,11 @@ TEST(CapacityForecast, BestEffortYieldsToMinimumsButNotTheReverse) {
 TEST(CapacityForecast, CountsSpareBestEffortUsers) {
   Fixture fixture;
   const AdmissionLoad load = make_load({});
-  EXPECT_EQ(fixture.forecast.count_spare_users(load), std::numeric_limits<double>::infinity());
+  EXPECT_EQ(fixture.region.count_spare_users(load), std::numeric_limits<double>::infinity());
   ASSERT_EQ(fixture.evaluate_request(load), admitted);
-  const double spare_count = fixture.forecast.count_spare_users(load);
+  const double spare_count = fixture.region.count_spare_users(load);
   EXPECT_NEAR(fixture.admit_until_refused(load), spare_count, 0.01 * spare_count);
-  EXPECT_LT(fixture.forecast.count_spare_users(load), 1);
-}
-
-TEST(CapacityForecast, ScansDelayABurstOnlyBriefly) {
-  Fixture fixture({.shell = {.satellite_count = 120, .plane_count = 12}, .towns = {city}});
-  const std::vector<TileId> tiles = find_tiles_within(to_position(city), 1500);
-  // The leader has time for this many calls that return no verdict in each epoch.
-  constexpr int undecided_calls_per_epoch = 4;
-  Random random(1);
-  int undecided_count = 0;
-  int admitted_count = 0;
-  for (int user = 0; user < 5000; ++user) {
-    const AdmissionLoad load{tiles[random.draw_index(tiles.size())], {1'000'000}};
-    std::optional<AdmissionVerdict> verdict;
-    while (!(verdict = fixture.forecast.try_admit_request(
-                 load, undecided_count / undecided_calls_per_epoch))) {
-      ASSERT_LT(++undecided_count / undecided_calls_per_epoch, get_epoch(2s));
-    }
-    admitted_count += verdict->admitted;
-  }
-  EXPECT_GT(admitted_count, 200);
+  EXPECT_LT(fixture.region.count_spare_users(load), 1);
 }
 
 TEST(CapacityForecast, NeighbourGetsCapacityOnlyAfterItIsReleased) {
@@ -134,7 +129,7 @@ TEST(CapacityForecast, NeighbourGetsCapacityOnlyAfterItIsReleased) {
   const int capacity = fixture.admit_until_refused(load);
   EXPECT_LT(fixture.admit_until_refused(neighbour), capacity / 4);
   for (int user = 0; user < capacity; ++user) {
-    fixture.forecast.remove_load(load);
+    fixture.remove_load(load);
   }
   fixture.advance_epochs(30);
   EXPECT_GT(fixture.admit_until_refused(neighbour), capacity * 2 / 3);
@@ -143,32 +138,30 @@ TEST(CapacityForecast, NeighbourGetsCapacityOnlyAfterItIsReleased) {
 TEST(CapacityForecast, AdmitsAsFastAfterAMassReleaseAsTheFirstTime) {
   for (const double radius_km : {60, 300}) {
     for (const std::uint32_t min_rate_bps : {0, 2'000'000}) {
-      Fixture fixture;
-      const auto reset_forecast = [&] {
-        fixture.forecast =
-            CapacityForecast(fixture.network, {.best_effort_floor_kbps = 2000}, RegionId{0});
+      const auto make_fixture = [] {
+        return Fixture({.towns = {city}}, {.best_effort_floor_kbps = 2000});
       };
       const std::vector<TileId> tiles = find_tiles_within(to_position(city), radius_km);
       Random random(1);
       // The two waves use alternate tiles, so the second cannot take over the quotas of the first.
-      const auto admit_wave = [&](std::size_t parity) {
+      const auto admit_wave = [&](Fixture& fixture, std::size_t parity) {
         std::vector<AdmissionLoad> loads;
         for (int user = 0; user < 6000; ++user) {
           const AdmissionLoad load{tiles[random.draw_index(tiles.size() / 2) * 2 + parity],
                                    {min_rate_bps}};
           if (fixture.evaluate_request(load).admitted)
-            fixture.forecast.add_load(loads.emplace_back(load));
+            fixture.add_load(loads.emplace_back(load));
           fixture.advance_epochs(user % 2000 == 0 ? 1 : 0);
         }
         return loads;
       };
       // In-line events give adjacent tiles different capacities.
-      reset_forecast();
-      const std::size_t initial_count = admit_wave(1).size();
-      reset_forecast();
-      const std::vector<AdmissionLoad> first_wave = admit_wave(0);
-      for (const AdmissionLoad& load : first_wave) fixture.forecast.remove_load(load);
-      EXPECT_GT(admit_wave(1).size(), initial_count * 9 / 10)
+      Fixture reference = make_fixture();
+      const std::size_t initial_count = admit_wave(reference, 1).size();
+      Fixture fixture = make_fixture();
+      const std::vector<AdmissionLoad> first_wave = admit_wave(fixture, 0);
+      for (const AdmissionLoad& load : first_wave) fixture.remove_load(load);
+      EXPECT_GT(admit_wave(fixture, 1).size(), initial_count * 9 / 10)
           << radius_km << " km, min_rate_bps " << min_rate_bps;
     }
   }
@@ -179,7 +172,7 @@ TEST(CapacityForecast, NewLeaderCountsRecoveredLoadsAtOnce) {
   const int capacity = Fixture().admit_until_refused(load);
   Fixture successor;
   for (int user = 0; user < capacity; ++user) {
-    successor.forecast.add_load(load);
+    successor.add_load(load);
   }
   EXPECT_LT(successor.admit_until_refused(make_load(load.terms, {0.2, 10.7})), capacity / 4);
   EXPECT_LT(successor.admit_until_refused(load), capacity / 100);
@@ -195,22 +188,24 @@ TEST(CapacityForecast, KeepsLoadsWhenTheWindowRollsOrJumps) {
   }
 }
 
+constexpr Tunables large_floors{.best_effort_floor_kbps = 1000};
+
 TEST(CapacityForecast, CountsTheLoadOfNeighbouringRegions) {
   const LatLon neighbour_town{0.2, 10.7};
-  Fixture fixture({.towns = {city, neighbour_town}, .region_count = 2});
-  const AdmissionLoad load = make_load({1'000'000});
+  Fixture fixture({.towns = {city, neighbour_town}, .region_count = 2}, large_floors);
+  const AdmissionLoad load = make_load({});
   const RegionId neighbour_region =
       fixture.network.get_tile_region(get_tile(to_position(neighbour_town)));
   const int capacity = fixture.admit_until_refused(load);
-  fixture.forecast.add_load(make_load(load.terms, {0, -50}));
-  const std::vector<TileLoad> border_loads = fixture.forecast.get_border_loads(neighbour_region);
+  fixture.add_load(make_load(load.terms, {0, -50}));
+  const std::vector<TileLoad> border_loads = fixture.region.get_border_loads(neighbour_region);
   ASSERT_THAT(border_loads, testing::ElementsAre(testing::Field(&TileLoad::tile, load.tile)));
 
-  Fixture neighbour({.towns = {neighbour_town, city}, .region_count = 2});
-  neighbour.forecast.set_foreign_loads(border_loads);
-  neighbour.forecast.set_foreign_loads(border_loads);
+  Fixture neighbour({.towns = {neighbour_town, city}, .region_count = 2}, large_floors);
+  neighbour.region.set_foreign_loads(border_loads);
+  neighbour.region.set_foreign_loads(border_loads);
   EXPECT_LT(neighbour.admit_until_refused(make_load(load.terms, neighbour_town)), capacity / 4);
-  neighbour.forecast.set_foreign_loads(std::vector<TileLoad>{{load.tile}, {TileId{tile_count}, 1}});
+  neighbour.region.set_foreign_loads(std::vector<TileLoad>{{load.tile}, {TileId{tile_count}, 1}});
   neighbour.advance_epochs(30);
   EXPECT_GT(neighbour.admit_until_refused(make_load(load.terms, neighbour_town)), capacity * 2 / 3);
 }
@@ -220,61 +215,59 @@ struct BorderFixture {
   static constexpr LatLon eastern_town{0.2, 10.7};
 
   static void publish_loads(const Fixture& source, Fixture& destination, const LatLon& town) {
-    destination.forecast.set_foreign_loads(source.forecast.get_border_loads(
+    destination.region.set_foreign_loads(source.region.get_border_loads(
         source.network.get_tile_region(get_tile(to_position(town)))));
   }
 
-  Fixture west{{.towns = {city, eastern_town}, .region_count = 2}};
-  Fixture east{{.towns = {eastern_town, city}, .region_count = 2}};
-  Fixture single_region{{.towns = {city, eastern_town}}};
+  Fixture west{{.towns = {city, eastern_town}, .region_count = 2}, large_floors};
+  Fixture east{{.towns = {eastern_town, city}, .region_count = 2}, large_floors};
+  Fixture single_region{{.towns = {city, eastern_town}}, large_floors};
 };
+
+/// Fills three quarters of the western town with `load`, and compares the room for best effort in
+/// the eastern one with that in a single region.
+void expect_same_room_across_border(const AdmissionLoad& load) {
+  BorderFixture border;
+  const int capacity = Fixture().admit_until_refused(load);
+  for (int count = 0; count < capacity * 3 / 4; ++count) {
+    border.west.add_load(load);
+    border.single_region.add_load(load);
+  }
+  border.west.advance_epochs(30);
+  BorderFixture::publish_loads(border.west, border.east, BorderFixture::eastern_town);
+  const AdmissionLoad best_effort = make_load({}, BorderFixture::eastern_town);
+  EXPECT_NEAR(border.east.admit_until_refused(best_effort),
+              border.single_region.admit_until_refused(best_effort),
+              0.03 * Fixture().admit_until_refused(make_load({1'000'000})))
+      << "min_rate_bps = " << load.terms.min_rate_bps << ", loss_db = " << load.loss_db;
+}
 
 TEST(CapacityForecast, ChargesAForeignMinimumLikeAnOwnOne) {
   for (const std::uint32_t rate_bps : {128'000, 512'000, 5'000'000}) {
     for (const float loss_db : {0.0F, 1.0F, 6.0F}) {
-      BorderFixture border;
       AdmissionLoad load = make_load({rate_bps});
       load.loss_db = loss_db;
-      const int capacity = Fixture().admit_until_refused(load);
-      for (int count = 0; count < capacity * 3 / 4; ++count) {
-        border.west.forecast.add_load(load);
-        border.single_region.forecast.add_load(load);
-      }
-      border.west.advance_epochs(30);
-      BorderFixture::publish_loads(border.west, border.east, BorderFixture::eastern_town);
-      load.tile = get_tile(to_position(BorderFixture::eastern_town));
-      EXPECT_NEAR(border.east.admit_until_refused(load),
-                  border.single_region.admit_until_refused(load), 0.03 * capacity)
-          << "rate_bps = " << rate_bps << ", loss_db = " << loss_db;
+      expect_same_room_across_border(load);
     }
   }
 }
 
 TEST(CapacityForecast, ChargesAForeignDedicatedCopyLikeAnOwnOne) {
-  BorderFixture border;
-  AdmissionLoad load = make_load({.min_rate_bps = 5'000'000, .protection = Protection::dedicated});
-  const int capacity = Fixture().admit_until_refused(load);
-  for (int count = 0; count < capacity * 3 / 4; ++count) {
-    border.west.forecast.add_load(load);
-    border.single_region.forecast.add_load(load);
-  }
-  border.west.advance_epochs(30);
-  BorderFixture::publish_loads(border.west, border.east, BorderFixture::eastern_town);
-  load.tile = get_tile(to_position(BorderFixture::eastern_town));
-  EXPECT_NEAR(border.east.admit_until_refused(load), border.single_region.admit_until_refused(load),
-              0.03 * capacity);
+  expect_same_room_across_border(
+      make_load({.min_rate_bps = 5'000'000, .protection = Protection::dedicated}));
 }
 
 TEST(CapacityForecast, UnusedQuotaAdmitsNobodyAfterANeighbourHasFilledItsBeams) {
   BorderFixture border;
-  const AdmissionLoad load = make_load({1'000'000});
+  const AdmissionLoad load = make_load({});
   for (int count = 0; count < 300; ++count) {
     ASSERT_EQ(border.west.evaluate_request(load), admitted);
-    border.west.forecast.add_load(load);
+    border.west.add_load(load);
   }
-  for (int count = 0; count < 3000; ++count)
-    border.east.forecast.add_load(make_load(load.terms, BorderFixture::eastern_town));
+  for (int count = 0; count < 10'000; ++count)
+    border.east.add_load(make_load(load.terms, BorderFixture::eastern_town));
   BorderFixture::publish_loads(border.east, border.west, city);
+  EXPECT_LT(border.west.region.count_spare_users(load), 1);
   EXPECT_EQ(border.west.admit_until_refused(load), 0);
 }
 
@@ -333,7 +326,7 @@ TEST(CapacityForecast, CellsAddToSatelliteCapacity) {
   for (std::size_t cell = 0; cell < 4; ++cell) {
     load.cell = fixture.network.get_cell_id(cell);
     for (int user = 0; user < 250; ++user) {
-      fixture.forecast.add_load(load);
+      fixture.add_load(load);
     }
   }
   load.cell.reset();
@@ -379,7 +372,7 @@ TEST(CapacityForecast, QuotaThatRainOverdrewAdmitsNobody) {
   const std::array loads = {make_load({1'000'000}), make_load({1'000'000}, {0.2, 10.7})};
   const int capacity = Fixture().admit_until_refused(loads[0]);
   std::vector<AdmissionLoad> users(capacity / 2, loads[0]);
-  for (const AdmissionLoad& user : users) fixture.forecast.add_load(user);
+  for (const AdmissionLoad& user : users) fixture.add_load(user);
   // Rebuilds of the ledgers free capacity, so one round of requests does not fill the area.
   for (int round = 0; round < 6; ++round) {
     const AdmissionLoad& load = loads[1 - round % 2];
@@ -388,16 +381,16 @@ TEST(CapacityForecast, QuotaThatRainOverdrewAdmitsNobody) {
   }
   const auto set_rain = [&](float rain_loss_db) {
     for (AdmissionLoad& user : users) {
-      fixture.forecast.remove_load(user);
+      fixture.remove_load(user);
       user.rain_loss_db = rain_loss_db;
-      fixture.forecast.add_load(user);
+      fixture.add_load(user);
     }
   };
 
   set_rain(5);
   fixture.advance_epochs(30);
   EXPECT_EQ(fixture.admit_until_refused(users.back()), 0);
-  fixture.forecast.remove_load(users.back());
+  fixture.remove_load(users.back());
   users.pop_back();
   EXPECT_EQ(fixture.admit_until_refused(users.back()), 0);
   set_rain(0);
@@ -407,9 +400,9 @@ TEST(CapacityForecast, QuotaThatRainOverdrewAdmitsNobody) {
 
 /// Returns whether `load`, which was added, would be admitted beside all other loads.
 bool is_admissible(Fixture& fixture, const AdmissionLoad& load) {
-  fixture.forecast.remove_load(load);
-  const bool is_admitted = fixture.forecast.evaluate_request(load, fixture.epoch).admitted;
-  fixture.forecast.add_load(load);
+  fixture.remove_load(load);
+  const bool is_admitted = fixture.evaluate_request(load).admitted;
+  fixture.add_load(load);
   return is_admitted;
 }
 
@@ -419,13 +412,13 @@ TEST(CapacityForecast, MovedLoadIsAdmissibleUntilTheTileIsFull) {
   Fixture fixture;
   int admissible_count = 0;
   for (int user = 0; user < 2 * capacity; ++user) {
-    fixture.forecast.add_load(load);
+    fixture.add_load(load);
     fixture.advance_epochs(user % 20 == 0 ? 1 : 0);
     admissible_count += is_admissible(fixture, load);
   }
   EXPECT_NEAR(admissible_count, capacity, capacity * 0.02);
 
-  for (int user = 0; user < capacity * 3 / 2; ++user) fixture.forecast.remove_load(load);
+  for (int user = 0; user < capacity * 3 / 2; ++user) fixture.remove_load(load);
   fixture.advance_epochs(30);
   EXPECT_TRUE(is_admissible(fixture, load));
 }
@@ -436,8 +429,8 @@ TEST(CapacityForecast, MovedLoadIsNotAdmissibleBesideAFullTile) {
   const AdmissionLoad adjacent = make_load({1'000'000}, {0.2, 10.7});
   const AdmissionLoad distant = make_load({1'000'000}, {0.2, 40});
   for (int user = 0; user < capacity / 4; ++user) {
-    fixture.forecast.add_load(adjacent);
-    fixture.forecast.add_load(distant);
+    fixture.add_load(adjacent);
+    fixture.add_load(distant);
   }
   EXPECT_FALSE(is_admissible(fixture, adjacent));
   fixture.advance_epochs(100);

@@ -48,7 +48,7 @@ int admit_until_refused(CapacityForecast& forecast, const AdmissionLoad& load = 
 
 int compute_capacity(const Network& network, const ForecastHorizon& horizon,
                      const AdmissionLoad& load = make_load()) {
-  CapacityForecast forecast(network, {}, RegionId{}, horizon);
+  CapacityForecast forecast(network, {}, horizon);
   return admit_until_refused(forecast, load);
 }
 
@@ -96,8 +96,8 @@ TEST(Horizon, ProtectedMinimumIsCoveredTwiceAllDay) {
   WalkerShell shell = polar_shell;
   shell.satellite_count = 240;
   const Network network = make_test_network({.shell = shell, .cell_count = 0});
-  CapacityForecast orbit(network, {}, RegionId{});
-  CapacityForecast day(network, {}, RegionId{}, unlimited_run);
+  CapacityForecast orbit(network, {}, ForecastHorizon{});
+  CapacityForecast day(network, {}, unlimited_run);
   int orbit_count = 0;
   int day_count = 0;
   for (double lat_deg = 20; lat_deg < 50; lat_deg += 3) {
@@ -116,7 +116,7 @@ TEST(Horizon, ProtectedMinimumIsCoveredTwiceAllDay) {
 
 TEST(Horizon, ManyLightTilesFitAfterALaterRetirement) {
   const auto count_admitted = [](const Network& network, const ForecastHorizon& horizon) {
-    CapacityForecast forecast(network, {}, RegionId{}, horizon);
+    CapacityForecast forecast(network, {}, horizon);
     const std::vector<TileId> tiles = find_tiles_within(to_position(site), 300);
     Random random(1);
     int count = 0;
@@ -174,7 +174,7 @@ TEST(Horizon, CellCountsOnlyIfItOrAReplacementLasts) {
 
 TEST(Shortfall, AppearsAsTheHorizonRollsAndEndsWithReleases) {
   const Network network = retire_satellites(make_ring(), 2, 26h);
-  CapacityForecast forecast(network, {}, RegionId{}, unlimited_run);
+  CapacityForecast forecast(network, {}, unlimited_run);
   const int admitted_count = admit_until_refused(forecast);
   Epoch epoch = 0;
   const auto monitor_until = [&](Time end, Epoch step_epochs) {
@@ -204,7 +204,7 @@ TEST(Shortfall, CountsTilesThatFitOnlyAlone) {
          .cell_count = 0});
     const int capacity = compute_capacity(network, {});
     const auto find_shortfalls = [&](double share) {
-      CapacityForecast forecast(network, {}, RegionId{});
+      CapacityForecast forecast(network, {}, ForecastHorizon{});
       for (int count = 0; count < share * capacity; ++count) {
         forecast.add_load(make_load());
         forecast.add_load(make_load(large_terms, {site.lat_deg, site.lon_deg + 0.7}));
@@ -253,7 +253,7 @@ TEST(ChangeImpact, ReportsLostProtectionAndCoverage) {
 TEST(ChangeImpact, ReportsAMinimumThatExceedsItsRemainingLinks) {
   const Network ring = make_ring();
   ServiceTerms terms{.min_rate_bps = 1'000'000'000, .max_links = 2};
-  CapacityForecast forecast(ring, {}, RegionId{});
+  CapacityForecast forecast(ring, {}, ForecastHorizon{});
   while (!forecast.evaluate_request(make_load(terms), 0).admitted) terms.min_rate_bps *= 0.9;
   EXPECT_THAT(assess_change(ring, retire_satellites(ring, 2, 0h), 1, site, terms).capacity_losses,
               ElementsAre(testing::Property(&Shortfall::round_excess_count, 1)));

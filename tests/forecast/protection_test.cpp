@@ -12,7 +12,7 @@ TEST(Protection, LargeConstellationAgreesWithAdmissionControlUpToTheEdgeOfItsCov
       {.shell = {.satellite_count = 6000, .plane_count = 60, .phasing = 1}, .cell_count = 0});
   const Tunables tunables;
   const ForecastHorizon horizon{3h};
-  CapacityForecast forecast(network, tunables, RegionId{}, horizon);
+  CapacityForecast forecast(network, tunables, horizon);
   ProtectionCache cache(network, horizon);
   std::set<bool> results;
   for (int lat_deg = 0; lat_deg < 75; lat_deg += lat_deg < 50 ? 10 : 1) {

@@ -25,7 +25,7 @@ class SuccessorTest : public testing::TestWithParam<std::tuple<double, double>> 
   /// Starts a forecast from the admitted loads. Every refused user then requests `round_count`
   /// times. Returns the number of admitted users.
   std::size_t run_term(int round_count) {
-    CapacityForecast forecast(network, {.fade_margin_db = fade_margin_db}, RegionId{0});
+    CapacityForecast forecast(network, {.fade_margin_db = fade_margin_db}, ForecastHorizon{});
     for (const AdmissionLoad& load : admitted_loads) forecast.add_load(load);
     for (int round = 0; round < round_count; ++round) {
       for (int step = 0; step < 30; ++step) forecast.advance_epoch(++epoch);
@@ -64,7 +64,7 @@ TEST_P(SuccessorTest, SuccessorAdmitsAsManyAsItsPredecessor) {
 
 TEST(Successor, OverloadOfAnotherTileEndsUnusedQuota) {
   const Network network = make_test_network({.shell = ring, .towns = {city}, .cell_count = 0});
-  CapacityForecast forecast(network, {}, RegionId{0});
+  CapacityForecast forecast(network, {}, ForecastHorizon{});
   const AdmissionLoad load{get_tile(to_position(city)), {1'000'000}};
   for (int user = 0; user < 100; ++user) {
     ASSERT_TRUE(forecast.evaluate_request(load, 0).admitted);

@@ -31,7 +31,7 @@ TEST(Verdict, ProtectedMinimumIsCoveredTwiceBetweenTheSamples) {
                                                  .raan_span_deg = 180},
                                        .cell_count = 0});
   network.elevation_mask_deg = 8.2;
-  CapacityForecast forecast(network, {}, RegionId{0});
+  CapacityForecast forecast(network, {}, ForecastHorizon{});
   int protected_count = 0;
   for (double lat_deg = 58; lat_deg < 64; lat_deg += 0.5) {
     for (const double lon_deg : {0, 12, 24}) {
@@ -52,7 +52,7 @@ TEST(Verdict, OverlappingCellsProtectWhatEitherCanCarry) {
   const auto count_admitted = [&](int cell_count, const ServiceTerms& terms) {
     const Network network = make_test_network(
         {.shell = {.inclination_deg = 0}, .towns = sites, .cell_count = cell_count});
-    CapacityForecast forecast(network, {}, RegionId{0});
+    CapacityForecast forecast(network, {}, ForecastHorizon{});
     forecast::CellLocator cells(network);
     for (int count = 0;; ++count) {
       const LatLon& site = sites[count % sites.size()];
@@ -67,23 +67,10 @@ TEST(Verdict, OverlappingCellsProtectWhatEitherCanCarry) {
   EXPECT_NEAR(count_admitted(2, protected_terms), single_cell_count, 1);
 }
 
-/// Time passes while the forecast works, as on a leader.
-class ScanBudgetTest : public testing::Test {
- protected:
-  AdmissionVerdict request_admission(const AdmissionLoad& load) {
-    for (int call = 1;; ++call) {
-      if (const auto verdict = forecast.try_admit_request(load, epoch)) return *verdict;
-      if (call % 4 == 0) forecast.advance_epoch(++epoch);
-    }
-  }
-
+TEST(Verdict, DistantScansCauseNoRefusalOfAMinimumThatFits) {
   const Network network = make_test_network({.cell_count = 0});
-  CapacityForecast forecast{network, {}, RegionId{0}};
-  Epoch epoch = 0;
-  Random random{1};
-};
-
-TEST_F(ScanBudgetTest, DistantRefusalsCauseNoRefusalOfAMinimumThatFits) {
+  CapacityForecast forecast(network, {}, ForecastHorizon{});
+  Random random(1);
   const auto draw_loads = [&](const LatLon& centre, double radius_km, std::size_t count,
                               std::uint32_t min_rate_bps) {
     const std::vector<TileId> tiles = find_tiles_within(to_position(centre), radius_km);
@@ -94,18 +81,19 @@ TEST_F(ScanBudgetTest, DistantRefusalsCauseNoRefusalOfAMinimumThatFits) {
   };
   std::deque<AdmissionLoad> platforms = draw_loads({0, -30}, 500, 200, 100'000'000);
   std::deque<AdmissionLoad> town = draw_loads({45, 5}, 100, 2000, 2'000'000);
-  const auto request_next = [&](std::deque<AdmissionLoad>& loads) {
-    const AdmissionVerdict verdict = request_admission(loads.front());
-    if (!verdict.admitted) loads.push_back(loads.front());
-    loads.pop_front();
-    return verdict;
-  };
-  while (!town.empty()) {
+  for (Epoch epoch = 0; !town.empty(); ++epoch) {
     ASSERT_LT(epoch, get_epoch(90s));
-    forecast.advance_epoch(++epoch);
-    request_next(platforms);
-    for (int count = 0; count < 10 && epoch > get_epoch(20s) && !town.empty(); ++count)
-      ASSERT_NE(request_next(town).reason, AdmissionReason::no_capacity) << town.size();
+    forecast.advance_epoch(epoch);
+    std::vector<AdmissionLoad> loads = {platforms.front()};
+    platforms.pop_front();
+    for (; loads.size() <= 10 && epoch > get_epoch(20s) && !town.empty(); town.pop_front())
+      loads.push_back(town.front());
+    const auto verdicts = forecast.admit_requests(loads, epoch);
+    for (std::size_t index = 0; index < loads.size(); ++index) {
+      if (verdicts[index].value_or(AdmissionVerdict{}).admitted) continue;
+      ASSERT_TRUE(index == 0 || !verdicts[index]) << town.size();
+      (index == 0 ? platforms : town).push_back(loads[index]);
+    }
   }
   EXPECT_GT(platforms.size(), 100);
 }
