@@ -34,6 +34,7 @@
  * @typedef {{time_s: number, population: string, admission: string, reason: ?string,
  *   min_rate_bps: number, demand_bps: number, lat_deg: number, lon_deg: number,
  *   priority: number, weight: number, max_rate_bps: number, change_pending: boolean,
+ *   bottleneck: ?{kind: string, node: ?string, time_s: number},
  *   change_refusal: ?string, name: ?string, fleet: ?string, links: Link[]}} TerminalState
  * @typedef {{position: Position, region: number, problem: string, reason: ?string,
  *   user_count: number, example_user: number}} TileProblem

@@ -53,6 +53,7 @@ function describeTerminal(state) {
     state.admission === "refused" ? describeRefusal(state.reason) : state.admission + reason,
     state.change_pending && "change pending",
     state.change_refusal && `change ${describeRefusal(state.change_refusal)}`,
+    state.bottleneck && `bottleneck ${state.bottleneck.node || state.bottleneck.kind}`,
     state.min_rate_bps > 0 && `min ${formatRate(state.min_rate_bps)}`,
     state.max_rate_bps > 0 && `max ${formatRate(state.max_rate_bps)}`,
     state.priority > 0 && `priority ${state.priority}`,

@@ -592,6 +592,21 @@ components:
             decides nothing, so such a change stays change_pending and is repeated
           type: string
           nullable: true
+        bottleneck:
+          description: >-
+            What is full at the terminal's position, while reason or change_refusal is no_capacity.
+            Null for a generated user, and if an access node refused the reservation or the
+            registry's leader changed during the request
+          type: object
+          nullable: true
+          required: [kind, node, time_s]
+          properties:
+            kind: {type: string, enum: [downlink, cell, feeder, gateway]}
+            node:
+              description: The cell or gateway. Null for satellites, and for all gateways together
+              type: string
+              nullable: true
+            time_s: {type: number, description: An instant of the forecast at which it is full}
         demand_bps: {type: integer, format: int64}
         lat_deg: {$ref: "#/components/schemas/Latitude"}
         lon_deg: {$ref: "#/components/schemas/Longitude"}

@@ -40,6 +40,19 @@ Json describe_reason(std::uint32_t reason) {
   return reason == 0 ? Json() : Json(history::get_name(to_id<AdmissionReason>(reason)));
 }
 
+Json describe_bottleneck(const Network& network, const wire::UserSnapshot& snapshot) {
+  const std::uint32_t reason = to_index(AdmissionReason::no_capacity);
+  if (!snapshot.has_bottleneck() ||
+      (snapshot.reason() != reason && snapshot.change_refusal() != reason))
+    return {};
+  const wire::Bottleneck& stored = snapshot.bottleneck();
+  Bottleneck bottleneck{to_id<BottleneckKind>(stored.kind())};
+  if (stored.has_node_index()) bottleneck.node_index = stored.node_index();
+  return {{"kind", get_bottleneck_name(bottleneck.kind)},
+          {"node", encode_optional(find_bottleneck_node(network, bottleneck).value_or(""))},
+          {"time_s", to_seconds(get_epoch_start(stored.epoch()))}};
+}
+
 double round_to_microdegree(double angle_deg) { return std::round(angle_deg * 1e6) / 1e6; }
 
 }  // namespace
@@ -83,6 +96,7 @@ Json describe_terminal(ClusterView& view, const wire::UserSnapshot& snapshot) {
       {"require_protection", terms.require_protection()},
       {"change_pending", snapshot.is_changing()},
       {"change_refusal", describe_reason(snapshot.change_refusal())},
+      {"bottleneck", describe_bottleneck(deployment.network, snapshot)},
       {"demand_bps", snapshot.demand_bps()},
       {"lat_deg", round_to_microdegree(snapshot.position().lat_deg())},
       {"lon_deg", round_to_microdegree(snapshot.position().lon_deg())},

@@ -29,8 +29,7 @@ struct ForecastWorker::Batch {
 /// The leader's thread accesses only the atomic members.
 struct ForecastWorker::SharedState {
   SharedState(const Environment& environment, Epoch first_epoch)
-      : forecast(environment.network, environment.options.tunables, environment.region,
-                 {environment.options.run_end}),
+      : forecast(environment.network, environment.options.tunables, environment.region),
         shares(environment.network, environment.region),
         borders(environment.network, environment.region, environment.replica.get_term(), forecast,
                 shares),

@@ -41,6 +41,7 @@ wire::UserSnapshot describe_row(const wire::Customer& row, Time now) {
                            (to_service_terms(row.requested_terms()) != terms ||
                             to_service_terms(row.desired_terms()) != terms));
   snapshot.set_change_refusal(row.change_refusal());
+  if (row.decision().has_bottleneck()) *snapshot.mutable_bottleneck() = row.decision().bottleneck();
   if (row.requests_admission())
     snapshot.set_demand_bps(std::max(terms.limit_rate(row.demand_bps()), terms.min_rate_bps));
   return snapshot;

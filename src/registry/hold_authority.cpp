@@ -77,6 +77,8 @@ void HoldAuthority::decide_requests(std::span<const RegionId> unread_regions, Ho
     if (!verdict) continue;
     const Request& request = *evaluated_requests[index];
     request_serials_[request.region].erase(request.entry.user);
+    if (verdict->bottleneck.kind != BottleneckKind::none)
+      batch.refusals.push_back({request.entry.user, request.entry.sequence, verdict->bottleneck});
     batch.results[request.region].verdicts.push_back(
         {request.entry.user, request.call_number, verdict->admitted, verdict->reason});
   }

@@ -6,6 +6,7 @@
 #include "core/node.hpp"
 #include "forecast/borders.hpp"
 #include "protocol/charge_calls.pb.h"
+#include "registry/bottleneck_table.hpp"
 #include "registry/charged_forecast.hpp"
 
 namespace skylease::registry {
@@ -35,6 +36,7 @@ struct HoldBatch {
   /// They must be committed before any of `results` is sent.
   std::vector<wire::ChargeChanges> changes;
   std::map<RegionId, RegionResult> results;
+  std::vector<CapacityRefusal> refusals;
   bool has_undecided_requests = false;
   std::size_t unread_ledger_count = 0;
   std::uint64_t charged_rate_bps = 0;

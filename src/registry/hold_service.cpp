@@ -36,9 +36,10 @@ std::optional<RegionReport> decode_report(RegionId region, const wire::ChargeCal
 }  // namespace
 
 HoldService::HoldService(const Environment& environment, ProposalQueue& proposals,
-                         bool is_new_cluster)
+                         BottleneckTable& bottlenecks, bool is_new_cluster)
     : environment_(environment),
       proposals_(proposals),
+      bottlenecks_(bottlenecks),
       authority_(std::make_shared<HoldAuthority>(
           environment.network, environment.tunables, environment.run_end,
           environment.replica.get_term(),
@@ -144,6 +145,9 @@ void HoldService::finish_task() {
   unread_ledger_count_ = batch.unread_ledger_count;
   charged_rate_bps_ = batch.charged_rate_bps;
   if (batch.shortfalls) shortfalls_ = std::move(batch.shortfalls);
+  for (const CapacityRefusal& refusal : batch.refusals) {
+    if (environment_.table.get_rows().contains(refusal.user)) bottlenecks_.add_refusal(refusal);
+  }
   const auto queue_results = [this, results = std::move(batch.results),
                               ids = std::move(task.sessions)](Outcome) {
     for (const auto& [region, result] : results) {

@@ -13,7 +13,7 @@ namespace skylease::registry {
 class HoldService {
  public:
   /// `is_new_cluster`: no ledger precedes the registry.
-  HoldService(const Environment& environment, ProposalQueue& proposals, bool is_new_cluster);
+  HoldService(const Environment& environment, ProposalQueue& proposals, BottleneckTable& bottlenecks, bool is_new_cluster);
   HoldService(const HoldService&) = delete;
   HoldService& operator=(const HoldService&) = delete;
   ~HoldService() { authority_->cancel_work(); }
@@ -65,6 +65,7 @@ class HoldService {
 
   const Environment& environment_;
   ProposalQueue& proposals_;
+  BottleneckTable& bottlenecks_;
   std::shared_ptr<HoldAuthority> authority_;
   std::map<RegionId, Session> sessions_;
   std::size_t inherited_shard_count_ = 0;

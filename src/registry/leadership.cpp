@@ -11,7 +11,7 @@ constexpr Duration batch_interval = 2ms;
 
 Leadership::Leadership(const Environment& environment, bool is_first_start)
     : environment_(environment),
-      holds_(environment, proposals_,
+      holds_(environment, proposals_, bottlenecks_,
              is_first_start && environment.table.get_cursor().term() == 0) {
   if (!is_first_start || environment.table.get_cursor().term() > 0) return;
   wire::RegistryOperation operation;

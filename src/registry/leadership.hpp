@@ -37,7 +37,8 @@ class Leadership {
   Importer importer_{environment_, proposals_, regions_};
   HostFeed feed_{environment_, proposals_, importer_};
   QueryService queries_{environment_, proposals_, feed_};
-  RequestDriver driver_{environment_, proposals_, feed_, regions_};
+  BottleneckTable bottlenecks_;
+  RequestDriver driver_{environment_, proposals_, feed_, regions_, bottlenecks_};
   LedgerAuditor auditor_{environment_, proposals_, regions_, driver_};
   HoldService holds_;
   Time last_timer_ = environment_.get_time();

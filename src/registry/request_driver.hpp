@@ -5,6 +5,7 @@
 #include <queue>
 
 #include "protocol/rows.hpp"
+#include "registry/bottleneck_table.hpp"
 #include "registry/host_feed.hpp"
 #include "registry/region_clients.hpp"
 
@@ -15,7 +16,7 @@ namespace skylease::registry {
 class RequestDriver {
  public:
   RequestDriver(const Environment& environment, ProposalQueue& proposals, const HostFeed& feed,
-                RegionClients& regions);
+                RegionClients& regions, BottleneckTable& bottlenecks);
 
   void handle_row(const wire::Customer& row);
   /// Returns false if `measured` is invalid.
@@ -84,6 +85,7 @@ class RequestDriver {
   ProposalQueue& proposals_;
   const HostFeed& feed_;
   RegionClients& regions_;
+  BottleneckTable& bottlenecks_;
   std::vector<UserId> inherited_users_;  ///< Their tasks are still to be started.
   boost::unordered_flat_map<UserId, Task> tasks_;
   /// An entry counts only if its time is the `due_time` of a scheduled task.

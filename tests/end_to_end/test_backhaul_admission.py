@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from lasting_cluster import Cluster
 
 RING = """
 [[payloads]]
@@ -52,3 +53,24 @@ def test_capacity_names_the_bottleneck(run_skylease, tmp_path, payload, gateway,
     assert result["capacity"] in capacities
     assert (result["bottleneck"]["kind"], result["bottleneck"]["node"]) == (kind, node)
     assert f"Bottleneck      {node or kind} at" in run_skylease(*arguments).stdout
+
+
+def test_refusals_name_the_bottleneck(program, tmp_path):
+    path = tmp_path / "scenario.toml"
+    path.write_text(RING.format(payload=BENT_PIPE, gateway=SMALL_GATEWAY).replace("= 72", "= 48")
+                    + SHIPS.replace("count = 150", "count = 1"))
+    with Cluster(program, tmp_path / "state", path) as cluster:
+        cluster.start_cluster()
+        client = cluster.connect_client()
+        terminal = client.create_terminal(lat_deg=0, lon_deg=10)
+        refused = terminal.request_admission(min_rate_bps=95_000_000)
+        assert (refused.admission, refused.reason) == ("refused", "no_capacity")
+        assert (refused.bottleneck.kind, refused.bottleneck.node) == ("gateway", "gateway:small")
+        assert 0 <= refused.bottleneck.time_s < 26 * 3600
+
+        admitted = terminal.request_admission(min_rate_bps=1_000_000)
+        assert (admitted.admission, admitted.bottleneck) == ("admitted", None)
+
+        changed = terminal.request_admission(min_rate_bps=2_000_000_000)
+        assert (changed.min_rate_bps, changed.change_refusal) == (1_000_000, "no_capacity")
+        assert changed.bottleneck.kind == "downlink"

@@ -2,10 +2,10 @@
 
 from .batches import BatchError, NewTerminal, TerminalUpdate, Terms
 from .client import Client, Terminal
-from .models import GatewayLoad, Link, RegionStatus, Status, TerminalState, UnitRange
+from .models import Bottleneck, GatewayLoad, Link, RegionStatus, Status, TerminalState, UnitRange
 from .transport import ApiError
 
 __all__ = [
-    "ApiError", "BatchError", "Client", "GatewayLoad", "Link", "NewTerminal", "RegionStatus",
-    "Status", "Terminal", "TerminalState", "TerminalUpdate", "Terms", "UnitRange",
+    "ApiError", "BatchError", "Bottleneck", "Client", "GatewayLoad", "Link", "NewTerminal",
+    "RegionStatus", "Status", "Terminal", "TerminalState", "TerminalUpdate", "Terms", "UnitRange",
 ]

@@ -8,7 +8,8 @@ ListedAdmission = Literal["inactive", "requesting", "refused", "admitted", "susp
 Admission = Literal[ListedAdmission, "deleted"]
 AdmissionFilter = Literal[ListedAdmission, "changing"]
 Model = TypeVar(
-    "Model", "UnitRange", "Link", "TerminalState", "RegionStatus", "GatewayLoad", "Status"
+    "Model", "UnitRange", "Link", "Bottleneck", "TerminalState", "RegionStatus", "GatewayLoad",
+    "Status",
 )
 
 
@@ -41,6 +42,18 @@ class Link:
 
 
 @dataclass(frozen=True)
+class Bottleneck:
+    """What caused a refusal with `no_capacity`, and the future `time_s` at which it is full.
+
+    `kind` is "downlink", "cell", "feeder" or "gateway". `node` names a single cell or gateway.
+    """
+
+    kind: str
+    node: str | None
+    time_s: float
+
+
+@dataclass(frozen=True)
 class TerminalState:
     """`is_stale` marks a cached state that can lack confirmed changes. With `is_host_silent`, the
     links and a suspension are unknown.
@@ -68,6 +81,7 @@ class TerminalState:
     change_refusal: str | None = None
     is_stale: bool = False
     is_host_silent: bool = False
+    bottleneck: Bottleneck | None = None
 
     @property
     def awaits_answer(self) -> bool:
@@ -127,7 +141,9 @@ def _parse_link(source: Json) -> Link:
 
 
 def parse_terminal_state(source: Json) -> TerminalState:
-    return _parse_model(TerminalState, source, links=tuple(map(_parse_link, source["links"])))
+    links = tuple(map(_parse_link, source["links"]))
+    bottleneck = source.get("bottleneck") and _parse_model(Bottleneck, source["bottleneck"])
+    return _parse_model(TerminalState, source, links=links, bottleneck=bottleneck)
 
 
 def parse_status(source: Json) -> Status:
