@@ -43,7 +43,8 @@ TileLoad TileAccount::get_own_load(const SnrHistogram& links) const {
   };
   const SatelliteLoad load = demand.get_own_satellite_load();
   const double minimum = std::max(0.0, get_required(load) - load.best_effort);
-  return {tile, to_kbps(demand.compute_capacity_ratio(links) * minimum), to_kbps(load.best_effort)};
+  const PerClass<double> ratios = demand.compute_capacity_ratios(links);
+  return {tile, to_kbps(ratios.minimum * minimum), to_kbps(ratios.best_effort * load.best_effort)};
 }
 
 double TileAccount::get_shortfall() const {

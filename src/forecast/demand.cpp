@@ -21,6 +21,23 @@ const UnitProfile& get_units_per_kbps() {
   return profile;
 }
 
+double compute_capacity_ratio(const SnrHistogram& links, const UnitProfile& profile,
+                              double foreign_kbps) {
+  const UnitProfile& units_per_kbps = get_units_per_kbps();
+  const auto get_own_units = [&](int bin) {
+    return drop_residue(profile[bin] - foreign_kbps * units_per_kbps[bin]);
+  };
+  const double reference_units = get_own_units(reference_bin);
+  double clear_sky_capacity = 0;
+  double own_capacity = 0;
+  for (int bin = 0; reference_units > 0 && bin < snr_bin_count; ++bin) {
+    if (links[bin] == 0) continue;
+    clear_sky_capacity += links[bin] * units_per_kbps[reference_bin] / units_per_kbps[bin];
+    own_capacity += links[bin] * reference_units / std::max(get_own_units(bin), negligible_units);
+  }
+  return own_capacity > 0 ? clear_sky_capacity / own_capacity : 1;
+}
+
 }  // namespace
 
 bool TileDemand::update_user(const ServiceTerms& terms, const UserCost& cost, CellBudget* cell,
@@ -78,20 +95,9 @@ double TileDemand::get_cell_excess_share() const {
   return excess_share;
 }
 
-double TileDemand::compute_capacity_ratio(const SnrHistogram& links) const {
-  const UnitProfile& units_per_kbps = get_units_per_kbps();
-  const auto get_own_units = [&](int bin) {
-    return drop_residue(profiles_.minimum[bin] - foreign_kbps_.minimum * units_per_kbps[bin]);
-  };
-  const double reference_units = get_own_units(reference_bin);
-  double clear_sky_capacity = 0;
-  double own_capacity = 0;
-  for (int bin = 0; reference_units > 0 && bin < snr_bin_count; ++bin) {
-    if (links[bin] == 0) continue;
-    clear_sky_capacity += links[bin] * units_per_kbps[reference_bin] / units_per_kbps[bin];
-    own_capacity += links[bin] * reference_units / get_own_units(bin);
-  }
-  return own_capacity > 0 ? clear_sky_capacity / own_capacity : 1;
+PerClass<double> TileDemand::compute_capacity_ratios(const SnrHistogram& links) const {
+  return {compute_capacity_ratio(links, profiles_.minimum, foreign_kbps_.minimum),
+          compute_capacity_ratio(links, profiles_.best_effort, foreign_kbps_.best_effort)};
 }
 
 SatelliteLoad TileDemand::get_own_satellite_load() const {

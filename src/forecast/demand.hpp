@@ -38,8 +38,9 @@ class TileDemand {
     return {own_kbps_.minimum + foreign_kbps_.minimum,
             own_kbps_.best_effort + foreign_kbps_.best_effort};
   }
-  /// Returns the reference units of clear-sky load that `links` carry, over those of own minimums.
-  double compute_capacity_ratio(const SnrHistogram& links) const;
+  /// Returns the reference units of clear-sky load that `links` carry, over those of the region's
+  /// own users.
+  PerClass<double> compute_capacity_ratios(const SnrHistogram& links) const;
 
  private:
   struct CellShare {
