@@ -190,6 +190,17 @@ void time_new_leader(const Network& network, const Tunables& tunables, const Opt
   fmt::print("first verdict of a new forecast: {:.2f} s\n", fmt::join(times_s, " s, "));
 }
 
+/// Prints how many of `admitted_loads` a new forecast finds in excess, without any tolerance.
+void print_excess(const Network& network, const Tunables& tunables, const Options& options,
+                  std::span<const AdmissionLoad> admitted_loads) {
+  CapacityForecast forecast(network, tunables, get_horizon(options));
+  for (const AdmissionLoad& load : admitted_loads) forecast.add_load(load);
+  double excess_count = 0;
+  for (const Shortfall& shortfall : forecast.find_shortfalls(0))
+    excess_count += shortfall.excess_count;
+  fmt::print("excess by a new forecast: {:.0f} minimums\n", excess_count);
+}
+
 void run_benchmark(const Options& options) {
   const Scenario scenario = load_scenario(options.scenario_path);
   const World world = make_world(scenario);
@@ -225,6 +236,7 @@ void run_benchmark(const Options& options) {
              to_seconds(result.busy_time), after.ru_utime.tv_sec - before.ru_utime.tv_sec,
              after.ru_maxrss / 1024, before.ru_maxrss / 1024);
   time_new_leader(network, scenario.tunables, options, result.admitted_loads, probes);
+  print_excess(network, scenario.tunables, options, result.admitted_loads);
 }
 
 }  // namespace

@@ -9,5 +9,8 @@ guarded the forecast and the known tiles. A stream described a whole poll before
 **Change.** Known tiles have their own lock, forecasts take turns, a stream sends what it has every 500 ms, and a page ends after 2 s.
 With the first three, the longest gap of the stream was 2.1 s, and a page still took 9.5 to 9.8 s, which is why pages end early. With all four, the gap was 0.5 s and a page took 2.1 to 2.2 s.
 
-**Left.** The total cost is the same, and returns every 15 minutes. The forecast computes each tile's tight instants and links, although this caller needs
-only whether two satellites are always in view. A test for that alone, or threads, would be the next step. No test covers the change, because it is one of timing.
+No test covers that change, because it is one of timing.
+
+**The cost itself.** A read evaluated a request, which also reserved a chunk of quota, so that thousands of reads made areas look contended. It now only surveys. A tile with over 4 satellites at every sample,
+whose group's centre always has over 8 above the mask, needs no search of in-line events at all. `geometry_benchmark --benchmark_filter=find_protection` reads 5,000 random tiles with a new cache:
+2.7 core-seconds under 1,200 satellites and 10 under 12,000, on a loaded machine. Most of that lists the passes over each tile group. Bent pipes and `gso_avoidance_deg` always need the search.

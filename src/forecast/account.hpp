@@ -73,8 +73,8 @@ struct TileAccount {
   bool is_heavy() const {
     return get_required() >= heavy_load_fraction * outlook.surviving_capacity;
   }
-  /// Returns the load to report to other regions, without the foreign load. Its clear-sky rates take
-  /// the same share of the beams in `links` as the tile's own users.
+  /// Returns the load to report to other regions, without the foreign load. Its clear-sky rates
+  /// take the same share of the beams in `links` as the tile's own users.
   TileLoad get_own_load(const SnrHistogram& links) const;
   /// Returns the most by which `demand` may exceed the quota, or 0.
   double get_shortfall() const;
@@ -85,10 +85,10 @@ struct TileAccount {
   bool trim_quota(Epoch epoch);
 
   TileId tile{};
-  std::uint32_t index = 0;    ///< In the `AccountTable`.
+  std::uint32_t index = 0;  ///< In the `AccountTable`.
   Constraint constraint = Constraint::minimums;
-  bool awaits_scan = false;   ///< The last survey found room, but lacked local samples.
-  bool is_covered = false;    ///< By a satellite, at some instant of the window.
+  bool awaits_scan = false;  ///< The last survey found room, but lacked local samples.
+  bool is_covered = false;   ///< By a satellite, at some instant of the window.
   bool had_own_load = false;
   Vec3 centre;
   Outlook outlook;  ///< Under `floors` it has only `min_path_count`, of the samples.

@@ -27,7 +27,8 @@ double Backlog::update_entry(const Entry& entry) {
 }
 
 void Backlog::record_added_load(const BeamReach& reach, const Vec3& centre, double load) {
-  const double min_dot_product = get_min_dot_product(reach.get_reach_km() + max_tile_group_radius_km);
+  const double min_dot_product =
+      get_min_dot_product(reach.get_reach_km() + max_tile_group_radius_km);
   for (auto& [index, group] : groups_) {
     if (dot(group.centre, centre) >= min_dot_product) group.added_load += load;
   }

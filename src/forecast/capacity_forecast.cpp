@@ -114,7 +114,8 @@ class CapacityForecast::Implementation {
 
 CapacityForecast::CapacityForecast(const Network& network, const Tunables& tunables,
                                    RegionId region)
-    : implementation_(std::make_unique<Implementation>(network, tunables, region, ForecastHorizon{})) {}
+    : implementation_(
+          std::make_unique<Implementation>(network, tunables, region, ForecastHorizon{})) {}
 CapacityForecast::CapacityForecast(const Network& network, const Tunables& tunables,
                                    const ForecastHorizon& horizon)
     : implementation_(std::make_unique<Implementation>(network, tunables, std::nullopt, horizon)) {}
@@ -162,7 +163,9 @@ std::size_t CapacityForecast::find_min_path_count(TileId tile, Epoch epoch) {
   }
   if (implementation_->reservations.has_many_paths(tile)) return forecast::sparse_path_count + 1;
   const AdmissionLoad load{.tile = tile, .terms = {.min_rate_bps = 1}};
-  return implementation_->evaluator.survey_requests({&load, 1}).front().account->outlook.min_path_count;
+  return implementation_->evaluator.survey_requests({&load, 1})
+      .front()
+      .account->outlook.min_path_count;
 }
 
 LinkOutlook CapacityForecast::get_link_outlook(const AdmissionLoad& load, int cell_count) {
@@ -203,8 +206,7 @@ double CapacityForecast::compute_spare_rate_kbps(TileId tile) {
   TileAccount& account = implementation_->evaluator.find_account(tile);
   implementation_->reservations.reserve_backlog();
   implementation_->reservations.refresh_account(account, /*needs_own_search=*/false);
-  return forecast::reference_unit_rate_kbps * (account.quota.limit -
-                                               account.get_required());
+  return forecast::reference_unit_rate_kbps * (account.quota.limit - account.get_required());
 }
 
 std::vector<TileLoad> CapacityForecast::get_border_loads(RegionId neighbour) const {

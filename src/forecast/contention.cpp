@@ -295,8 +295,8 @@ void ContentionScan::share_beams(const LinkLists& lists, const LocalSky& sky,
       const TileLinks links = lists.get_list(index, sky.get_routes());
       if (links.empty()) continue;
       const Cluster& cluster = clusters_[index];
-      const double capacity = sums.get_capacity(
-          links, cluster.account->quota.efficiency, weights[index]);
+      const double capacity =
+          sums.get_capacity(links, cluster.account->quota.efficiency, weights[index]);
       capacity_ratios[index] = static_cast<float>(capacity / cluster.load);
       weights[index] /= capacity_ratios[index];
     }

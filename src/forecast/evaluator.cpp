@@ -24,7 +24,8 @@ Evaluator::Evaluator(const Network& network, const Tunables& tunables,
     : network_(network),
       region_(region),
       unit_costs_(tunables),
-      reservations_(network, tunables, horizon, region ? Constraint::floors : Constraint::minimums) {}
+      reservations_(network, tunables, horizon,
+                    region ? Constraint::floors : Constraint::minimums) {}
 
 void Evaluator::update_load(const AdmissionLoad& load, int sign) {
   TileAccount& account = find_account(load.tile);
@@ -76,8 +77,9 @@ Evaluation Evaluator::evaluate_request(const AdmissionLoad& load, const Survey* 
                                        bool keeps_load) {
   TileAccount& account = find_account(load.tile);
   const bool fits_cell = update_demand(account, load, 1);
-  const Evaluation evaluation = !region_ ? evaluate_minimum(account, load, survey)
-                                    : evaluate_best_effort(account, load, fits_cell, survey, !keeps_load);
+  const Evaluation evaluation =
+      !region_ ? evaluate_minimum(account, load, survey)
+               : evaluate_best_effort(account, load, fits_cell, survey, !keeps_load);
   if (keeps_load && evaluation.verdict && evaluation.verdict->admitted) {
     handle_load_change(account, 1);
   } else {
@@ -194,7 +196,8 @@ double Evaluator::count_spare_users(const AdmissionLoad& load) {
   const TileAccount& account = find_account(load.tile);
   const UserCost cost = unit_costs_.get_user_cost(load);
   if (cost.cell_units <= 0) return std::numeric_limits<double>::infinity();
-  const double satellite_units = account.is_surveyed() ? reservations_.estimate_spare_load(account) : 0;
+  const double satellite_units =
+      account.is_surveyed() ? reservations_.estimate_spare_load(account) : 0;
   const double cell_units = load.cell && (!load.is_moving || !account.is_covered)
                                 ? cell_budgets_.get_budget(*load.cell).get_spare_units()
                                 : 0;

@@ -54,7 +54,7 @@ class Evaluator {
   Evaluation evaluate_minimum(TileAccount& account, const AdmissionLoad& load,
                               const Survey* survey);
   Evaluation evaluate_best_effort(TileAccount& account, const AdmissionLoad& load, bool fits_cell,
- const Survey* survey, bool is_query);
+                                  const Survey* survey, bool is_query);
   bool has_protection(const TileAccount& account, int cell_count) const;
   /// Returns what keeps `load` from fitting in its `max_links` links, if anything does.
   BottleneckKind test_link_limit(const TileAccount& account, const AdmissionLoad& load) const;

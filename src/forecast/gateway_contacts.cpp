@@ -75,7 +75,9 @@ class Paths {
   using Counts = boost::container::flat_map<GatewayId, int>;
 
   static void add_to_count(Counts& counts, GatewayId gateway, int change) {
-    if ((counts[gateway] += change) == 0) counts.erase(gateway);
+    int& count = counts[gateway];
+    count += change;
+    if (count == 0) counts.erase(gateway);
   }
 
   void count_dependence(std::span<const std::optional<GatewayId>> gateways, int change) {

@@ -8,8 +8,8 @@
 
 namespace skylease::forecast {
 
-/// The two conditions of admission. The forecast of the whole network tests the first, and that of a
-/// region the second.
+/// The two conditions of admission. The forecast of the whole network tests the first, and that of
+/// a region the second.
 enum class Constraint : std::uint8_t {
   minimums,  ///< The minimums fit after the loss of any one access node or gateway.
   floors,    ///< The minimums and the best-effort floors fit, without a failure.

@@ -14,8 +14,8 @@ constexpr double max_excess_per_spare_capacity = 0.5;
 bool LocalSampler::Area::is_outdated_for(const TileAccount& account) const {
   if (!competes_with_area(centre, account.centre)) return false;
   const auto tolerated = tolerated_loads.find(account.tile);
-  const double counted_load = std::max(account.quota.reserved,
-                                       tolerated != tolerated_loads.end() ? tolerated->second : 0);
+  const double counted_load =
+      std::max(account.quota.reserved, tolerated != tolerated_loads.end() ? tolerated->second : 0);
   return excess_load + std::max(0.0, account.get_required() - counted_load) >
          std::max(max_excess_per_spare_capacity * min_spare_capacity,
                   sampling_margin * scanned_load);

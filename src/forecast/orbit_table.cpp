@@ -80,7 +80,8 @@ const OrbitTable::Candidates& OrbitTable::find_candidates(std::uint32_t group) c
   const std::uint32_t sector = group / groups_per_sector;
   return candidates_by_sector_[sector].get_value([&] {
     const FloatPoint centre = to_floats(get_sector_centre(sector));
-    Candidates candidates(samples_.size() / 2, std::vector<std::uint64_t>(network_.satellites.size() / bits_per_word + 1));
+    Candidates candidates(samples_.size() / 2, std::vector<std::uint64_t>(
+                                                   network_.satellites.size() / bits_per_word + 1));
     for (std::size_t arc_index = 0; arc_index < candidates.size(); ++arc_index) {
       const auto arc = std::span(samples_).subspan(2 * arc_index, 3);
       const double margin =
@@ -89,7 +90,8 @@ const OrbitTable::Candidates& OrbitTable::find_candidates(std::uint32_t group) c
         if (get_max_clearance(get_clearances(arc_index, satellite, centre)) >= -margin &&
             std::ranges::all_of(
                 arc, [&](const Sample& sample) { return sample.footprints[satellite].is_valid(); }))
-          candidates[arc_index][satellite / bits_per_word] |= std::uint64_t{1} << satellite % bits_per_word;
+          candidates[arc_index][satellite / bits_per_word] |= std::uint64_t{1}
+                                                              << satellite % bits_per_word;
       }
     }
     return candidates;

@@ -50,7 +50,6 @@ class OrbitTable {
   };
 
   /// For each arc, the satellites that can cover a point of one sector, as a bit set.
-  /// `boost::dynamic_bitset` takes twice as long to list them.
   using Candidates = std::vector<std::vector<std::uint64_t>>;
 
   Sample compute_sample(Epoch epoch) const;

@@ -57,8 +57,7 @@ std::size_t RebuildCycle::rebuild_regular_samples(std::size_t first_index, std::
   return std::reduce(works.begin(), works.end());
 }
 
-void RebuildCycle::handle_refusal(const BeamReach& reach, const TileAccount& account,
-                                  Epoch epoch) {
+void RebuildCycle::handle_refusal(const BeamReach& reach, const TileAccount& account, Epoch epoch) {
   Epoch& next_check_epoch =
       next_check_epochs_.try_emplace(get_tile_group(account.tile), epoch).first->second;
   if (is_urgent() || epoch < std::max(next_urgent_epoch_, next_check_epoch)) return;

@@ -24,8 +24,7 @@ class RebuildCycle {
   void continue_cycle(Epoch epoch, std::size_t max_work);
   /// Starts an urgent cycle if released users still hold much of the quota that
   /// competes with `account`.
-  void handle_refusal(const BeamReach& reach, const TileAccount& account, 
-                      Epoch epoch);
+  void handle_refusal(const BeamReach& reach, const TileAccount& account, Epoch epoch);
   bool is_urgent() const { return urgent_start_epoch_.has_value(); }
 
  private:

@@ -96,7 +96,7 @@ void Packing::place_loads() {
       has_full_beam = true;
       ledger_.release_reservation(each.links, get_amounts(each));
       ledger_.reserve_load(each.links, *each.efficiency, each.load, get_amounts(each),
-                          units_per_beam * slack_fraction);
+                           units_per_beam * slack_fraction);
       work_ += each.links.size() / 4;
     }
     if (!has_full_beam) break;
@@ -107,8 +107,7 @@ std::vector<std::pair<const TileAccount*, double>> Packing::list_excess_shares()
   std::vector<std::pair<const TileAccount*, double>> shares;
   for (const auto& [account, links] : placements_) {
     const Efficiency& efficiency = account->quota.efficiency;
-    const double overdraft =
-        -ledger_.get_free_capacity(links, efficiency);
+    const double overdraft = -ledger_.get_free_capacity(links, efficiency);
     if (overdraft <= 0) continue;
     shares.emplace_back(
         account,

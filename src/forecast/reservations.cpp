@@ -119,7 +119,8 @@ void Reservations::update_limit(const Survey& survey) {
   const bool is_current = nearby_load == 0 || nearby_load <= tolerated_growth_fraction * spare_load;
   surveyor_.update_limit(survey, is_current ? survey.free_capacity : find_free_capacity(survey),
                          epoch_);
-  if (!is_whole_network_) survey.account->surveyed_added_load = backlog_.get_added_load(account.tile);
+  if (!is_whole_network_)
+    survey.account->surveyed_added_load = backlog_.get_added_load(account.tile);
 }
 
 double Reservations::estimate_spare_load(const TileAccount& account) {
@@ -152,7 +153,8 @@ std::optional<Fit> Reservations::test_quota(TileAccount& account, bool needs_cur
   return std::nullopt;
 }
 
-Fit Reservations::try_reserve(TileAccount& account, const Survey* survey, bool needs_current_limit) {
+Fit Reservations::try_reserve(TileAccount& account, const Survey* survey,
+                              bool needs_current_limit) {
   if (survey == nullptr)
     return test_quota(account, needs_current_limit).value_or(Fit::needs_survey);
   Quota& quota = account.quota;
@@ -190,8 +192,7 @@ bool Reservations::needs_scan(const TileAccount& account) const {
 }
 
 void Reservations::continue_scan(const TileAccount& account) {
-  local_sampler_.continue_sampling(
-      account, epoch_, max_request_work * parallel_step_factor);
+  local_sampler_.continue_sampling(account, epoch_, max_request_work * parallel_step_factor);
 }
 
 bool Reservations::reserve_for_competitors(const TileAccount& account, double required) {

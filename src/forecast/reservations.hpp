@@ -13,7 +13,8 @@ enum class Fit : std::uint8_t { fits, exceeds_limit, needs_survey, needs_scan };
 
 class Reservations {
  public:
-  /// For `minimums` it stands for the whole network: it uses threads, and has work budgets per area.
+  /// For `minimums` it stands for the whole network: it uses threads, and has work budgets per
+  /// area.
   Reservations(const Network& network, const Tunables& tunables, const ForecastHorizon& horizon,
                Constraint constraint);
 

@@ -12,7 +12,8 @@ namespace {
 /// the gateway's index in the result.
 boost::container::small_vector<GatewayId, 16> number_gateways(TileLinks links, const auto& visit) {
   boost::container::small_vector<GatewayId, 16> gateways;
-  boost::container::small_vector<std::uint16_t, 128> numbers(links.routes->network->gateways.size());
+  boost::container::small_vector<std::uint16_t, 128> numbers(
+      links.routes->network->gateways.size());
   for (const TileLink& link : links) {
     for (const GatewayId gateway : links.get_route(link).gateways) {
       std::uint16_t& number = numbers[to_index(gateway)];

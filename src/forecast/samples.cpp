@@ -28,7 +28,10 @@ std::vector<AccessNodeId> find_satellites_near(const Network& network, Epoch epo
 
 RegularSample::RegularSample(const Network& network, Epoch epoch, Constraint constraint,
                              const FootprintTable& footprint_table)
-    : Sample{epoch, false, BeamLedger(constraint)}, network_(&network), footprint_table_(&footprint_table), routes_{&network} {}
+    : Sample{epoch, false, BeamLedger(constraint)},
+      network_(&network),
+      footprint_table_(&footprint_table),
+      routes_{&network} {}
 
 void RegularSample::add_group(std::uint32_t group, const OrbitTable& orbits) {
   std::vector<std::uint32_t>& group_slots = slots_by_group_[group];

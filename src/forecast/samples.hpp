@@ -39,7 +39,8 @@ struct Sample {
 /// One of the equidistant instants of the first orbit. It applies to all tiles.
 class RegularSample : public Sample {
  public:
-  RegularSample(const Network& network, Epoch epoch, Constraint constraint, const FootprintTable& footprint_table);
+  RegularSample(const Network& network, Epoch epoch, Constraint constraint,
+                const FootprintTable& footprint_table);
 
   /// Finds the satellites near `group`. `orbits` has this instant.
   void add_group(std::uint32_t group, const OrbitTable& orbits);

@@ -7,8 +7,8 @@ namespace {
 
 constexpr double infinity = std::numeric_limits<double>::infinity();
 
-/// For tiles without their own search, the assumed capacity of the orbit's tightest instant over that of the tightest
-/// sample. The centre of their tile group stands for them in the later orbits.
+/// For tiles without their own search, the assumed capacity of the orbit's tightest instant over
+/// that of the tightest sample. The centre of their tile group stands for them in the later orbits.
 constexpr double default_derating = 0.9;
 /// Above this many satellites in view, the later orbits differ from the first by about the same
 /// factor in a whole sector.
@@ -87,7 +87,8 @@ void merge_into_outlook(TileLinks links, Outlook& outlook) {
   if (links.routes == nullptr) return;
   for (const TileLink& link : links) {
     outlook.min_feeder_kbps = std::min(outlook.min_feeder_kbps, links.get_route(link).feeder_kbps);
-    if (const auto gateway = links.find_sole_gateway(link)) merge_link_snrs(links, gateway, outlook);
+    if (const auto gateway = links.find_sole_gateway(link))
+      merge_link_snrs(links, gateway, outlook);
   }
 }
 
@@ -107,8 +108,7 @@ std::pair<double, const Survey::Instant*> find_fullest_instant(const Survey& sur
   for (const Survey::Instant& instant : survey.instants) {
     const auto& [sample, links] = instant;
     if (links.empty()) continue;
-    const double capacity =
-        sample->ledger.get_free_capacity(links, efficiency);
+    const double capacity = sample->ledger.get_free_capacity(links, efficiency);
     if (capacity < least.first) least = {capacity, &instant};
   }
   return least;
@@ -123,7 +123,8 @@ void survey_floors(Survey& survey) {
   const Efficiency& efficiency = account.quota.efficiency =
       get_efficiency(profile, minimum_kbps + best_effort_kbps);
   double& capacity = survey.sampled_capacity = infinity;
-  std::size_t& path_count = account.outlook.min_path_count = std::numeric_limits<std::size_t>::max();
+  std::size_t& path_count = account.outlook.min_path_count =
+      std::numeric_limits<std::size_t>::max();
   for (const auto& [sample, links] : survey.instants) {
     path_count = std::min(path_count, links.count_paths());
     if (!links.empty())
@@ -306,10 +307,9 @@ void TileSurveyor::survey_minimums(Survey& survey, Epoch epoch, bool needs_own_s
   }
   outlook.surviving_capacity = surviving;
   outlook.surviving_fraction = surviving / intact;
-  account.quota.efficiency =
-      is_derating_ && sampled < infinity
-          ? get_efficiency(profile, backhaul_kbps, surviving / sampled)
-          : efficiency;
+  account.quota.efficiency = is_derating_ && sampled < infinity
+                                 ? get_efficiency(profile, backhaul_kbps, surviving / sampled)
+                                 : efficiency;
 }
 
 void TileSurveyor::update_limit(const Survey& survey, double free_capacity, Epoch epoch) const {
@@ -413,13 +413,12 @@ Bottleneck find_bottleneck(const Survey& survey) {
   const double excess_load = account.get_required() - quota.limit;
   const auto [free_capacity, instant] = find_fullest_instant(survey);
   const bool is_alone = instant == nullptr || quota.limit >= account.outlook.surviving_capacity;
-  Bottleneck bottleneck =
-      is_alone ? BeamLedger(Constraint::minimums)
-                     .find_bottleneck(survey.tightest_links, quota.efficiency,
-                                      tolerance * quota.limit + excess_load)
-               : instant->sample->ledger.find_bottleneck(
-                     instant->links, quota.efficiency,
-                     tolerance * std::max(free_capacity, 0.0) + excess_load);
+  Bottleneck bottleneck = is_alone ? BeamLedger(Constraint::minimums)
+                                         .find_bottleneck(survey.tightest_links, quota.efficiency,
+                                                          tolerance * quota.limit + excess_load)
+                                   : instant->sample->ledger.find_bottleneck(
+                                         instant->links, quota.efficiency,
+                                         tolerance * std::max(free_capacity, 0.0) + excess_load);
   bottleneck.epoch = is_alone ? account.outlook.tightest.epoch : instant->sample->epoch;
   return bottleneck;
 }

@@ -23,7 +23,7 @@ struct Survey {
   std::vector<Instant> instants;  ///< The regular samples come first.
   /// The least capacity on empty beams at these instants; infinite if none is covered.
   double sampled_capacity = 0;
-  TileLinks tightest_links;                 ///< At `Outlook::tightest`.
+  TileLinks tightest_links;  ///< At `Outlook::tightest`.
   double free_capacity = 0;  ///< In the ledgers, at the time of the survey.
   /// The tile's further requests that the caller has.
   std::size_t waiting_count = 0;

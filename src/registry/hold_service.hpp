@@ -13,7 +13,8 @@ namespace skylease::registry {
 class HoldService {
  public:
   /// `is_new_cluster`: no ledger precedes the registry.
-  HoldService(const Environment& environment, ProposalQueue& proposals, BottleneckTable& bottlenecks, bool is_new_cluster);
+  HoldService(const Environment& environment, ProposalQueue& proposals,
+              BottleneckTable& bottlenecks, bool is_new_cluster);
   HoldService(const HoldService&) = delete;
   HoldService& operator=(const HoldService&) = delete;
   ~HoldService() { authority_->cancel_work(); }

@@ -42,11 +42,13 @@ wire::MeasuredRequest encode_request(const AdmissionRequest& request) {
 }  // namespace
 
 RequestDriver::RequestDriver(const Environment& environment, ProposalQueue& proposals,
-                             const HostFeed& feed, RegionClients& regions, BottleneckTable& bottlenecks)
+                             const HostFeed& feed, RegionClients& regions,
+                             BottleneckTable& bottlenecks)
     : environment_(environment),
       proposals_(proposals),
       feed_(feed),
-      regions_(regions), bottlenecks_(bottlenecks),
+      regions_(regions),
+      bottlenecks_(bottlenecks),
       inherited_users_(environment.table.get_pending_users().begin(),
                        environment.table.get_pending_users().end()) {}
 
@@ -270,7 +272,8 @@ void RequestDriver::commit_decision(const Customer& row, const wire::Decision& d
   operation.mutable_decision()->set_user(row.user());
   operation.mutable_decision()->set_region(row.region());
   *operation.mutable_decision()->mutable_decision() = decision;
-  bottlenecks_.complete_decision(to_id<UserId>(row.user()), *operation.mutable_decision()->mutable_decision());
+  bottlenecks_.complete_decision(to_id<UserId>(row.user()),
+                                 *operation.mutable_decision()->mutable_decision());
   commit_operation(row, std::move(operation));
 }
 

@@ -149,8 +149,7 @@ TEST(CapacityForecast, AdmitsAsFastAfterAMassReleaseAsTheFirstTime) {
         for (int user = 0; user < 6000; ++user) {
           const AdmissionLoad load{tiles[random.draw_index(tiles.size() / 2) * 2 + parity],
                                    {min_rate_bps}};
-          if (fixture.evaluate_request(load).admitted)
-            fixture.add_load(loads.emplace_back(load));
+          if (fixture.evaluate_request(load).admitted) fixture.add_load(loads.emplace_back(load));
           fixture.advance_epochs(user % 2000 == 0 ? 1 : 0);
         }
         return loads;
