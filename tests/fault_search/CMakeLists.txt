@@ -68,6 +68,13 @@ foreach(class seed IN ZIP_LISTS classes seeds)
   add_test(NAME fault_search.former_failures.${class}.${seed}
     COMMAND fault_search --class ${class} --seed ${seed} --count 1 --jobs 1 --no-charge-work)
 endforeach()
+# Former failures with charged work. In the first two, the maps of contended beams were late.
+set(classes no-fault several several several several several several several several single single)
+set(seeds 9400195 9400497 9400487 9400518 5182 1100053 1100141 4100429 4100631 5500063 9100070)
+foreach(class seed IN ZIP_LISTS classes seeds)
+  add_test(NAME fault_search.former_failures.charged.${class}.${seed}
+    COMMAND fault_search --class ${class} --seed ${seed} --count 1 --jobs 1)
+endforeach()
 # In these seeds, candidates once computed geometry for longer than their election timeout.
 foreach(seed IN ITEMS 12 20)
   add_test(NAME fault_search.former_failures.dense.${seed}
