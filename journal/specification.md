@@ -40,3 +40,21 @@ The phase therefore lists the *obsolete* keys, and a key can sign only after a v
 - A manifest that is appended in time can commit late, if the registry loses its quorum at that moment. The update then takes effect without its lead.
 - A layout change that region 0 had committed under an earlier format, and that no launcher had stored, is dropped by the upgrade. No command had confirmed it.
 - The search has no joins, no retirements and no diverged caches. End-to-end tests cover those.
+
+## Measurements
+
+Seconds per command on one machine, on two cores of a busy host, in alternating runs: three each with 48 satellites, and one with 648.
+
+| Command | 48, before | 48, after | 648, before | 648, after |
+|---|---|---|---|---|
+| `apply --elements` | 0.1 to 0.2 | 0.4 to 0.5 | 1.0 | 1.4 |
+| `move` | 1.5 | 1.8 to 2.0 | 3.3 | 3.4 |
+| `split` | 8.5 | 8.6 to 8.8 | 9.4 | 9.4 |
+| `rotate-keys` | 3.9 to 4.0 | 3.9 to 4.2 | 4.7 | 5.0 |
+
+The added time is probably the two commits and the status interval of 200 ms.
+
+The search notices four planted violations (`tests/mutation`). In 12 seeds it missed a fifth, the removal of a replica before the registry has replaced its own: both groups
+replace theirs at the same time. `test_old_replica_runs_until_its_successor_is_a_member` asserts that rule.
+
+`src/runtime` did not shrink. It lost the gossip, the chunk transfer and the postponement, and gained first contact, joins of any role and the copy of restored logs: 250 lines more in all.
