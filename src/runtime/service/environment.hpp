@@ -27,6 +27,19 @@ struct ServiceEnvironment {
   /// See `Service::run_disk_task`. Only the main loop may call it.
   std::function<void(const std::function<void()>&)> run_disk_task;
 
+  /// Logs an exception of `step`. If that left the main loop, it would stop every local node.
+  void run_step(std::string_view description, const std::function<void()>& step) const try {
+    step();
+  } catch (const std::exception& error) {
+    progress.print_timed_line("cannot " + std::string(description) + ": " + error.what());
+  }
+
+  std::vector<NodeAddress> list_terminal_hosts() const {
+    std::vector<NodeAddress> nodes = supervisor.list_nodes();
+    std::erase_if(nodes, [](NodeAddress node) { return node.role != Role::terminal_host; });
+    return nodes;
+  }
+
   Time get_time() const { return clock.get_time(); }
   std::uint32_t get_host_index() const { return setup.host ? setup.host->host_index : 0; }
 };

@@ -29,7 +29,6 @@ Service::Service(Deployment& deployment, const LaunchOptions& options)
       current_deployment_(deployment),
       options_(options),
       state_(*options.state),
-      segments_(directory_, options.retention),
       socket_(io_, directory_.get_root()),
       environment_{io_,
                    clock_,
@@ -61,23 +60,16 @@ void Service::run_cluster() {
   const BackgroundPrinting printing;
   is_serving_ = true;
   while (!should_stop() && !deployer_.has_diverged()) {
-    run_step("handle an event", [this] { wait_for_work(); });
+    environment_.run_step("handle an event", [this] { wait_for_work(); });
     run_diskless_work();
     run_completions(gatherer_);
     for (const auto& dispatch : std::exchange(disk_requests_, {})) dispatch();
     if (clock_.get_time() >= next_tick_) handle_tick();
-    if (!rotation_ && !flush_responders_.empty()) rotate_history();
+    if (history_.is_rotation_due()) history_.rotate_history();
   }
   is_serving_ = false;
   stop_nodes();
   if (!should_stop()) throw DivergedCacheError(reporter_.get_client().get_parts());
-}
-
-/// An exception that left the main loop would stop every node of the machine.
-void Service::run_step(std::string_view description, const std::function<void()>& step) try {
-  step();
-} catch (const std::exception& error) {
-  progress_.print_timed_line(fmt::format("cannot {}: {}", description, error.what()));
 }
 
 void Service::wait_for_work() {
@@ -94,11 +86,11 @@ bool Service::has_diskless_work() const {
 }
 
 void Service::run_diskless_work() {
-  run_step("restart failed nodes", [this] { restart_failed_nodes(); });
+  environment_.run_step("restart failed nodes", [this] { restart_failed_nodes(); });
   run_completions(request_gatherer_);
-  run_step("bring a change into force", [this] { deploy_changes(); });
+  environment_.run_step("bring a change into force", [this] { deploy_changes(); });
   socket_.answer_requests(std::bind_front(&Service::accept_request, this));
-  run_step("execute a fault", [this] { run_due_work(clock_.get_time()); });
+  environment_.run_step("execute a fault", [this] { run_due_work(clock_.get_time()); });
 }
 
 void Service::deploy_changes() {
@@ -117,7 +109,7 @@ void Service::run_disk_task(const std::function<void()>& task) {
   });
   const auto is_complete = [&] { return result.wait_for(0s) == std::future_status::ready; };
   while (!is_complete()) {
-    run_step("handle an event", [&] {
+    environment_.run_step("handle an event", [&] {
       const Time now = clock_.get_time();
       run_until(io_, std::min(schedule_.get_next_time(), now + tick_interval) - now,
                 [&] { return is_complete() || has_diskless_work(); });
@@ -129,7 +121,7 @@ void Service::run_disk_task(const std::function<void()>& task) {
 
 void Service::run_completions(AnswerGatherer& gatherer) {
   for (const auto& completion : gatherer.take_completions())
-    run_step("handle the answers of nodes", completion);
+    environment_.run_step("handle the answers of nodes", completion);
 }
 
 void Service::start_nodes() {
@@ -171,13 +163,13 @@ void Service::start_nodes() {
     while (schedule_.get_next_time() <= now) schedule_.take_commands(now);
   }
   for (const NodeAddress node : supervisor_.list_nodes()) executor_.start_node(node);
-  start_memory_sample();  // The first sample of a process stalls it in proportion to its size.
+  history_
+      .start_memory_sample();  // The first sample of a process stalls it in proportion to its size.
   wait_until(Time::zero());
 
-  next_tick_ = previous_segment_end_ = setup_.is_first_start ? Time::zero() : clock_.get_time();
-  next_rotation_ = next_tick_ + options_.retention.segment_s * 1s;
-  if (setup_.is_first_start || list_terminal_hosts().empty()) segment_start_ = next_tick_;
-  segment_cpu_times_ = supervisor_.read_cpu_times();
+  next_tick_ = setup_.is_first_start ? Time::zero() : clock_.get_time();
+  history_.begin_first_segment(next_tick_,
+                               setup_.is_first_start || environment_.list_terminal_hosts().empty());
   open_control();
 }
 
@@ -194,41 +186,40 @@ void Service::record_first_start() {
 
 void Service::stop_nodes() {
   control_->close();
-  while (rotation_) {
+  while (history_.is_rotating()) {
     run_until(io_, command_timeout, [this] { return gatherer_.has_completions(); });
     run_completions(gatherer_);
     run_completions(request_gatherer_);
   }
-  RunSummary summary = summarize_segment();
+  RunSummary summary = history_.summarize_segment();
   supervisor_.stop_nodes();
   for (const std::string& failure : supervisor_.get_failures())
     progress_.print_timed_line(summary.invalid_reasons.emplace_back(failure));
-  run_step("store the scenario", [this] { deployer_.get_writer().flush_files(); });
+  environment_.run_step("store the scenario", [this] { deployer_.get_writer().flush_files(); });
   const bool has_failed_host = std::ranges::count(supervisor_.get_failed_nodes(),
                                                   Role::terminal_host, &NodeAddress::role) > 0;
-  finish_segment(segments_.get_current_number(), summary,
-                 is_segment_intact_ && segment_start_ && !has_failed_host);
+  history_.finish_last_segment(summary, /*are_files_complete=*/!has_failed_host);
   state_.record_time(clock_.get_time());
-  run_step("store the state", [this] { state_.wait_until_synced(); });
+  environment_.run_step("store the state", [this] { state_.wait_until_synced(); });
   directory_.remove_temporary_files();
   progress_.print_timed_line("stopped");
 }
 
 void Service::handle_tick() {
   const Time now = clock_.get_time();
-  next_tick_ = now + (segment_start_ ? tick_interval : starting_tick_interval);
+  next_tick_ = now + (history_.is_serving() ? tick_interval : starting_tick_interval);
   state_.record_time(now);
-  run_step("query recovered regions", [this] { complete_recoveries(); });
-  run_step("remove retired nodes", [&] { deployer_.remove_retired_nodes(now); });
-  run_step("query restored replicas", [this] { seeder_.seed_replicas(); });
+  environment_.run_step("query recovered regions", [this] { complete_recoveries(); });
+  environment_.run_step("remove retired nodes", [&] { deployer_.remove_retired_nodes(now); });
+  environment_.run_step("query restored replicas", [this] { seeder_.seed_replicas(); });
   observer_.discard_observations(now - observation_lifetime);
-  run_step("update the keys", [this] {
+  environment_.run_step("update the keys", [this] {
     keys_.follow_phase(reporter_.get_client().get_parts()[specification::keys_part]);
   });
   restart_terminal_hosts(now);
-  if (now >= next_rotation_ && !rotation_) rotate_history();
-  write_checkpoint();
-  if (!segment_start_ || state_.is_restored()) poll_service_state();
+  if (history_.is_rotation_due(now)) history_.rotate_history();
+  history_.write_checkpoint();
+  if (!history_.is_serving() || state_.is_restored()) poll_service_state();
 }
 
 void Service::restart_terminal_hosts(Time now) {
@@ -238,23 +229,23 @@ void Service::restart_terminal_hosts(Time now) {
   });
   if (hosts.empty()) return;
   // A segment has one file per terminal host, so a restarted host needs a new segment.
-  finish_rotation(/*are_files_complete=*/false);
-  rotate_history();
+  history_.finish_rotation(/*are_files_complete=*/false);
+  history_.rotate_history();
   for (const NodeAddress host : hosts) executor_.restart_node(host);
   leaders_ready_time_ = infinite_time;
 }
 
 void Service::poll_service_state() {
   if (std::exchange(is_polling_service_, true)) return;
-  std::vector<NodeAddress> nodes = list_terminal_hosts();
+  std::vector<NodeAddress> nodes = environment_.list_terminal_hosts();
   std::ranges::copy_if(deployment_.nodes, std::back_inserter(nodes),
                        [](NodeAddress node) { return node.role == Role::controller; });
   query_nodes(gatherer_, nodes,
               [this, failure_count = host_failure_count_](const Answers& answers) {
                 is_polling_service_ = false;
                 if (failure_count != host_failure_count_) return;
-                if (has_service_resumed(answers) && !segment_start_) {
-                  segment_start_ = clock_.get_time();
+                if (has_service_resumed(answers) && !history_.is_serving()) {
+                  history_.resume_service();
                   progress_.print_timed_line("service has resumed");
                 }
               });
@@ -272,7 +263,7 @@ bool Service::has_service_resumed(const Answers& answers) {
       deployment_.network.regions,
       [](const Region& region) { return region.first_epoch != Region::inactive; });
   if (ready_leader_count < active_count) return false;
-  for (const NodeAddress host : list_terminal_hosts()) {
+  for (const NodeAddress host : environment_.list_terminal_hosts()) {
     if (answers.at(host).metrics().empty() || get_metric(answers.at(host), "catching_up") > 0)
       return false;
   }
@@ -314,15 +305,14 @@ void Service::repeat_all_requests() {
 void Service::restart_failed_nodes() {
   for (const std::string& failure : supervisor_.get_failures()) {
     progress_.print_timed_line(failure);
-    segment_failures_.push_back(failure);
+    history_.record_failure(failure);
   }
   const Time now = clock_.get_time();
   for (const NodeAddress node : supervisor_.get_failed_nodes()) {
     const Duration delay = advance_backoff(node);
     if (node.role == Role::terminal_host) {
       host_restart_times_[node] = now + delay;
-      write_checkpoint();  // No later segment reports the failure unless service resumes.
-      segment_start_.reset();
+      history_.suspend_service();
       ++host_failure_count_;
     } else {
       schedule_.inject_fault({.action = FaultAction::kill, .duration = delay}, {node}, now);
@@ -338,14 +328,12 @@ Duration Service::advance_backoff(NodeAddress node) {
   return backoff.delay = std::clamp(2 * backoff.delay, min_restart_delay, max_restart_delay);
 }
 
-void Service::sleep_until(Time time) {
-  run_until(io_, time - clock_.get_time(), [] { return false; });
-}
-
-std::vector<NodeAddress> Service::list_terminal_hosts() const {
-  std::vector<NodeAddress> hosts = supervisor_.list_nodes();
-  std::erase_if(hosts, [](NodeAddress node) { return node.role != Role::terminal_host; });
-  return hosts;
+void Service::describe_machine(Time min_end, RunSummary& summary) const {
+  summary.clock_error_ms = get_clock_error_ms();
+  std::ranges::copy_if(
+      schedule_.get_records(), std::back_inserter(summary.faults),
+      [&](const FaultRecord& fault) { return fault.end >= min_end && is_local_fault(fault); });
+  pauses_.append_pauses(min_end, summary.faults);
 }
 
 void Service::query_nodes(AnswerGatherer& gatherer, const std::vector<NodeAddress>& nodes,
@@ -356,24 +344,10 @@ void Service::query_nodes(AnswerGatherer& gatherer, const std::vector<NodeAddres
         for (const auto& [node, answer] : answers) {
           if (node.role == Role::controller && get_metric(answer, "voting") > 0 &&
               supervisor_.is_running(node))
-            record_voting(node, query_time);
+            history_.record_voting(node, query_time);
         }
         handler(answers);
       });
-}
-
-/// Records only the first observation after each start of `replica`.
-void Service::record_voting(NodeAddress replica, Time query_time) {
-  const auto has_restarted_since = [&](Time time) {
-    return std::ranges::any_of(schedule_.get_records(), [&](const FaultRecord& fault) {
-      return fault.node == replica && fault.action == "kill" && fault.end > time;
-    });
-  };
-  const auto previous = voting_times_.find(replica);
-  if (previous != voting_times_.end() && !has_restarted_since(previous->second)) return;
-  if (has_restarted_since(query_time)) return;  // The answer is from the previous process.
-  voting_times_[replica] = clock_.get_time();
-  segment_voting_replicas_.push_back({voting_times_[replica], replica});
 }
 
 }  // namespace skylease::runtime

@@ -6,11 +6,11 @@
 #include "runtime/directories/state_directory.hpp"
 #include "runtime/launcher/launcher_base.hpp"
 #include "runtime/service/change_requests.hpp"
+#include "runtime/service/history_rotator.hpp"
 #include "runtime/service/host_router.hpp"
 #include "runtime/service/peer_exchange.hpp"
 #include "runtime/service/replica_seeder.hpp"
 #include "runtime/service/snapshot_server.hpp"
-#include "runtime/system/memory_monitor.hpp"
 
 namespace skylease::runtime {
 
@@ -36,15 +36,6 @@ class Service : private LauncherBase {
     Duration delay{};
   };
 
-  /// A segment whose terminal hosts are closing their files.
-  struct Rotation {
-    std::uint64_t number = 0;
-    RunSummary summary;
-    bool is_intact = false;
-    std::vector<Responder> responders;
-  };
-
-  void run_step(std::string_view description, const std::function<void()>& step);
   void wait_for_work();
   bool has_diskless_work() const;
   void run_diskless_work();
@@ -66,24 +57,9 @@ class Service : private LauncherBase {
   void repeat_all_requests();
   void restart_failed_nodes();
   Duration advance_backoff(NodeAddress node);
-  void sleep_until(Time time);
-  std::vector<NodeAddress> list_terminal_hosts() const;
+  void describe_machine(Time min_end, RunSummary& summary) const;
   void query_nodes(AnswerGatherer& gatherer, const std::vector<NodeAddress>& nodes,
                    AnswerGatherer::Handler handler);
-  void record_voting(NodeAddress replica, Time query_time);
-
-  // These are in history_rotation.cpp.
-  void rotate_history();
-  void rotate_segment();
-  void handle_rotation_answers(std::uint64_t number, const Answers& answers);
-  void finish_rotation(bool are_files_complete);
-  std::map<NodeAddress, wire::LauncherCommand> create_record_files();
-  void start_memory_sample();
-  /// Describes the current segment so far, without its CPU time and memory.
-  RunSummary describe_segment() const;
-  void write_checkpoint();
-  RunSummary summarize_segment();
-  void finish_segment(std::uint64_t number, const RunSummary& summary, bool is_complete);
 
   // These are in service_requests.cpp.
   void accept_request(const Json& request, const Responder& respond);
@@ -123,11 +99,9 @@ class Service : private LauncherBase {
   Deployment& current_deployment_;
   const LaunchOptions& options_;
   StateDirectory& state_;
-  SegmentStore segments_;
   OperatorSocket socket_;
   HostRouter router_{io_, deployment_, setup_, socket_};
   SnapshotServer snapshots_{io_, deployment_, directory_.get_root()};
-  MemoryMonitor memory_;
   bool is_stop_requested_ = false;
   AnswerGatherer gatherer_{io_, supervisor_, observer_};
   AnswerGatherer request_gatherer_{io_, supervisor_, observer_};  ///< Its handlers use no disk.
@@ -141,22 +115,13 @@ class Service : private LauncherBase {
   ChangeRequests changes_{environment_, deployer_, reporter_};
   PeerExchange peers_{environment_, reporter_.get_client()};
   ReplicaSeeder seeder_{environment_};
-  std::optional<Rotation> rotation_;
-  std::vector<Responder> flush_responders_;  ///< They wait for the next rotation.
-  std::set<RegionId> recovering_regions_;    ///< From `recover` until they have a leader.
+  HistoryRotator history_{environment_, gatherer_, deployer_.get_writer(),
+                          std::bind_front(&Service::describe_machine, this)};
+  std::set<RegionId> recovering_regions_;  ///< From `recover` until they have a leader.
   std::uint64_t host_failure_count_ = 0;
   bool is_polling_service_ = false;
-  bool is_segment_intact_ = true;  ///< False after an I/O error in the current segment.
   Time next_tick_{};
-  Time next_rotation_{};
-  /// Absent after a restart of terminal hosts, until their users are served again.
-  std::optional<Time> segment_start_;
-  Time previous_segment_end_{};
   Time leaders_ready_time_ = infinite_time;
-  PerRole<Duration> segment_cpu_times_{};
-  std::vector<std::string> segment_failures_;
-  std::vector<VotingRecord> segment_voting_replicas_;
-  std::map<NodeAddress, Time> voting_times_;  ///< Of each replica's last `VotingRecord`.
   std::map<NodeAddress, Backoff> backoffs_;
   std::map<NodeAddress, Time> host_restart_times_;
 };

@@ -106,8 +106,7 @@ Json Service::handle_request(const Json& request) {
 }
 
 void Service::flush_history(const Json& /*request*/, const Responder& respond) {
-  if (!segment_start_) return respond([] { return Json(); });
-  flush_responders_.push_back(respond);
+  history_.request_rotation(respond);
 }
 
 void Service::query_cluster(const Json& request, const Responder& respond) {
@@ -120,12 +119,12 @@ void Service::query_cluster(const Json& request, const Responder& respond) {
 
 void Service::add_launcher_state(NodeAddress node, wire::NodeAnswer& answer) const {
   for (const std::string& action : schedule_.list_actions(node)) answer.add_fault_actions(action);
-  answer.set_is_resuming(node.role == Role::terminal_host && !segment_start_);
+  answer.set_is_resuming(node.role == Role::terminal_host && !history_.is_serving());
 }
 
 Json Service::describe_cluster(const Json& request, const Answers& answers) {
   const Network& network = deployment_.network;
-  bool is_resuming = !segment_start_;
+  bool is_resuming = !history_.is_serving();
   Json nodes = Json::array();
   for (const auto& [node, answer] : answers) {
     if (deployment_.retired_nodes.contains(node)) continue;
@@ -185,8 +184,9 @@ Json Service::end_drains(const Json& request) {
 
 /// Other machines take the local nodes for down unless their queries are answered meanwhile.
 void Service::record_drains(const NodeSet& nodes, bool is_drained) {
-  state_.record_drains(nodes, is_drained,
-                       [this] { run_step("handle an event", [this] { io_.poll(); }); });
+  state_.record_drains(nodes, is_drained, [this] {
+    environment_.run_step("handle an event", [this] { io_.poll(); });
+  });
 }
 
 Json Service::drain_nodes(const Json& request) {
@@ -208,7 +208,7 @@ void Service::accept_restart(const Json& request, const Responder& respond) {
     const auto has_expired = [&] { return std::chrono::steady_clock::now() >= timer->expiry(); };
     if (has_expired()) return;
     if (clock_.get_time() >= std::exchange(disk_probe_expiry_, Time::min()))
-      run_step("probe the disk", [this] { probe_disk(); });
+      environment_.run_step("probe the disk", [this] { probe_disk(); });
     if (has_expired()) {
       // The probe covers one repetition of the request, so a slow disk does not prevent a restart.
       disk_probe_expiry_ = clock_.get_time() + restart_check_lifetime;
