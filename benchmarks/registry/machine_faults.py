@@ -115,5 +115,5 @@ def measure_outage(cluster: Cluster, duration_s: float) -> None:
     result = subprocess.run([first.program, "check", "--json", *directories], capture_output=True)
     for window in json.loads(result.stdout)["windows"]:
         violations = {kind: count for kind, count in window["violations"].items() if count}
-        print(f"{window['start_s']:.0f} to {window['end_s']:.0f} s: valid {window['valid']}, "
+        print(f"window from {window['start_s']:.0f} s: valid {window['valid']}, "
               f"availability {window['min_rate_availability']}, violations {violations}")

@@ -136,6 +136,17 @@ ServiceTimeline ClusterView::read_timeline(const std::vector<NodeAddress>& nodes
   return service.add_samples(hosts, control_->get_time());
 }
 
+std::optional<wire::HostAnswer> ClusterView::try_read_local_host(NodeAddress host,
+                                                                 const wire::NodeQuery& query) {
+  constexpr Duration timeout = 50ms;
+  if (!is_local(host) || !(query.host().has_get_user() || query.host().has_list_terminals()))
+    return std::nullopt;
+  wire::HostAnswer answer =
+      std::move(*control_->query_nodes({&host, 1}, query, timeout).front().mutable_host());
+  if (answer.is_stale() || (answer.snapshots().empty() && !answer.has_page())) return std::nullopt;
+  return answer;
+}
+
 wire::HostAnswer ClusterView::query_host(const wire::HostQuery& query) {
   wire::NodeQuery node_query;
   *node_query.mutable_host() = query;
@@ -143,6 +154,9 @@ wire::HostAnswer ClusterView::query_host(const wire::HostQuery& query) {
   const bool needs_agent = query.has_list_terminals() || query.has_find_name() ||
                            get_deployment().world.is_external(to_id<UserId>(query.user()));
   pace_query(to_address(host), host_query_interval);
+  if (needs_agent) {
+    if (auto answer = try_read_local_host(to_address(host), node_query)) return std::move(*answer);
+  }
   wire::HostAnswer answer = needs_agent
                                 ? query_node(get_agent(), node_query, agent_query_timeout).host()
                                 : query_node(to_address(host), node_query, query_timeout).host();

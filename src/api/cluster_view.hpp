@@ -86,6 +86,9 @@ class ClusterView {
   ServiceTimeline read_timeline(const std::vector<NodeAddress>& nodes, ServiceAccumulator& service);
   /// Waits until the `interval`s of the earlier queries of `node` have passed.
   void pace_query(NodeAddress node, Duration interval);
+  /// Returns the answer of a terminal host on this machine, if it has a read lease and is not busy.
+  std::optional<wire::HostAnswer> try_read_local_host(NodeAddress host,
+                                                      const wire::NodeQuery& query);
   wire::NodeAnswer query_node(NodeAddress node, const wire::NodeQuery& query, Duration timeout);
 
   std::shared_ptr<const runtime::DeploymentSnapshot> snapshot_;

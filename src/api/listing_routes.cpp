@@ -1,5 +1,6 @@
 // The routes that list terminals and stream their states.
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <future>
 
 #include "api/query_reader.hpp"
 #include "api/routes.hpp"
@@ -12,12 +13,33 @@ namespace {
 
 constexpr std::uint32_t default_page_size = 1000;
 constexpr std::uint32_t max_page_size = 10'000;
+/// The concurrent queries of one page.
+constexpr int max_range_count = 8;
 /// The first minimum in each tile needs a forecast. A page ends early if these take this long.
 constexpr Duration max_page_duration = 2s;
 constexpr Duration user_poll_interval = 50ms;
 constexpr Duration fleet_poll_interval = 100ms;
 /// Between two scans of a silent host's terminals in the registry, which lists no changes.
 constexpr Duration silent_scan_interval = 1s;
+
+/// Sends `query`, and at the same time up to `count - 1` more for the users that follow on its host
+/// if none is filtered out or deleted. An answer covers at least its `max_count` users, so each one
+/// starts within the range of the previous one.
+std::vector<wire::HostAnswer> query_ranges(ClusterView& view, wire::HostQuery query, int count) {
+  const Network& network = view.get_network();
+  const std::uint32_t end_user =
+      network.get_first_user(to_index(network.get_terminal_host(to_id<UserId>(query.user()))) + 1);
+  std::vector<std::future<wire::HostAnswer>> futures;
+  for (; std::ssize(futures) < count && query.user() < end_user;
+       query.set_user(query.user() + query.list_terminals().max_count())) {
+    futures.push_back(std::async(futures.empty() ? std::launch::deferred : std::launch::async,
+                                 &ClusterView::query_host, &view, query));
+  }
+  std::vector<wire::HostAnswer> answers;
+  answers.reserve(futures.size());
+  for (auto& future : futures) answers.push_back(future.get());
+  return answers;
+}
 
 /// Merges at most `limit` snapshots from `query.user()` on into `page`. Returns where the next page
 /// starts, or nothing after the last host.
@@ -26,15 +48,23 @@ std::optional<std::uint32_t> read_page(ClusterView& view, wire::HostQuery query,
   const auto get_host = [&](std::uint32_t user) {
     return view.get_network().get_terminal_host(to_id<UserId>(user));
   };
+  bool is_dense = query.list_terminals().fleet().empty() && query.list_terminals().state().empty();
   for (const std::uint32_t host_user : view.list_external_host_users()) {
     query.set_user(std::max(query.user(), host_user));
     while (get_host(query.user()) == get_host(host_user)) {
-      if (page.snapshots_size() == limit) return query.user();
-      query.mutable_list_terminals()->set_max_count(
-          std::min(limit - page.snapshots_size(), max_terminals_per_query));
-      const wire::HostAnswer answer = view.query_host(query);
-      page.MergeFrom(answer);
-      query.set_user(answer.page().next_user());
+      const int free_count = limit - page.snapshots_size();
+      if (free_count == 0) return query.user();
+      const int max_count = std::min(free_count, max_terminals_per_query);
+      query.mutable_list_terminals()->set_max_count(max_count);
+      for (wire::HostAnswer& answer : query_ranges(
+               view, query, is_dense ? std::min(free_count / max_count, max_range_count) : 1)) {
+        auto& snapshots = *answer.mutable_snapshots();
+        is_dense = snapshots.size() == max_count;
+        snapshots.erase(snapshots.begin(), std::ranges::lower_bound(snapshots, query.user(), {},
+                                                                    &wire::UserSnapshot::user));
+        page.MergeFrom(answer);
+        query.set_user(std::max(query.user(), answer.page().next_user()));
+      }
     }
   }
   return std::nullopt;

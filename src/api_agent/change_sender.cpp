@@ -4,7 +4,6 @@
 
 #include <ranges>
 
-#include "api_agent/live_states.hpp"
 #include "customer/snapshots.hpp"
 #include "customer/terminal_states.hpp"
 
@@ -50,6 +49,12 @@ void ChangeSender::start_call(Time now) {
         due_changes_.front().change;
     call.changes.push_back(std::move(due_changes_.front()));
   }
+  std::vector<std::uint32_t> users;
+  for (const wire::TerminalChange& change : request.query().change_terminals().changes()) {
+    if (!change.has_creation() && change.user() < network_.get_end_user())
+      users.push_back(change.user());
+  }
+  call.live_states = {network_, hosts_, users};
   registry_.start_call(request.SerializeAsString(),
                        [this, number = call_count_](const auto& reply) {
                          handle_reply(number, rpc::parse_reply<HostAnswer>(reply));
@@ -71,6 +76,7 @@ void ChangeSender::handle_reply(std::uint64_t call_number, std::optional<HostAns
   }
   std::vector<Change> updates;
   std::vector<wire::UserSnapshot*> snapshots;
+  std::vector<wire::UserSnapshot*> repeated_creations;
   for (std::size_t index = 0; index < changes.size(); ++index) {
     Change& change = changes[index];
     HostAnswer& result = *change.result =
@@ -82,13 +88,17 @@ void ChangeSender::handle_reply(std::uint64_t call_number, std::optional<HostAns
                 result.snapshots(0).state() != customer::admitted_state)) {
       finish_change(change);
     } else {
-      snapshots.push_back(result.mutable_snapshots(0));
+      (change.change.has_creation() ? repeated_creations : snapshots)
+          .push_back(result.mutable_snapshots(0));
       updates.push_back(std::move(change));
     }
   }
-  add_live_states(network_, hosts_, snapshots, [updates = std::move(updates)] {
-    std::ranges::for_each(updates, finish_change);
-  });
+  call.mapped().live_states.complete_snapshots(
+      std::move(snapshots), [this, repeated_creations, updates = std::move(updates)]() mutable {
+        add_live_states(network_, hosts_, repeated_creations, [updates = std::move(updates)] {
+          std::ranges::for_each(updates, finish_change);
+        });
+      });
 }
 
 void ChangeSender::retry_change(Change change, Time time) {

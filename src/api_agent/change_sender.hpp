@@ -3,7 +3,7 @@
 #include <deque>
 #include <memory>
 
-#include "api_agent/host_client.hpp"
+#include "api_agent/live_states.hpp"
 #include "rpc/leader_client.hpp"
 #include "topology/network.hpp"
 
@@ -40,6 +40,8 @@ class ChangeSender {
   struct Call {
     std::vector<Change> changes;
     Time deadline{};
+    /// Runs beside the commit, so that it adds no round trip, nor a dead host's timeout.
+    LiveStateQuery live_states;
   };
 
   bool can_start_call() const;
