@@ -69,3 +69,5 @@ Reads are slower because they now travel as datagrams: two hops of at least 2 ms
 
 On the same 3 cores, `benchmarks/scenarios/customers.toml` (1,569 processes) with 10,000 admissions all over the world gave 503 for the last 1,000 creations:
 the agent found no leader for 5 s. A shortage of CPU is the likely cause, and was not confirmed.
+
+The slow reads and listings were addressed later; see [registry-latency.md](registry-latency.md).

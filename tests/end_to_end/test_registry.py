@@ -219,3 +219,16 @@ def test_old_replica_runs_until_its_successor_is_a_member(cluster):
     blocking_path.unlink()
     wait_until(lambda: [replica["name"] for replica in wait_for_registry(cluster)["replicas"]]
                == ["registry:1", "registry:2", "registry:3"])
+
+
+def test_pages_have_each_terminal_once_despite_gaps_and_filters(cluster):
+    client = cluster.connect_client()
+    created = client.create_terminals(
+        {**POSITION, "fleet": "minority" if index % 7 == 0 else "majority"}
+        for index in range(5000))
+    deleted_users = {state.user for state in created[3::5] + created[1000:1900]}
+    client.delete_terminals(deleted_users)
+    for fleet in None, "minority", "majority":
+        assert [state.user for state in client.list_terminals(fleet)] == sorted(
+            state.user for state in created
+            if state.user not in deleted_users and fleet in (None, state.fleet))

@@ -1,0 +1,52 @@
+# The latency of the registry's writes and reads
+
+All figures are from `benchmarks/registry`: five launchers on one machine, and 20 to 80 ms drawn for each datagram, also between the nodes of one machine.
+
+## Writes after the loss of the leader's machine
+
+The outside test saw up to 2.23 s. The parts were an election (0.6 s), the wait for read leases that the old leader can have granted (1.1 s), and then 0.45 s that nobody had
+counted: after the commit, the agent asked the customer's host for its links, and waited for that dead host's timeout.
+
+| Change | Gain |
+|---|---|
+| The agent asks for the links when it sends the change | 0.45 s after a failure, and one round trip of every write. The links in a response can now precede the commit, by less than the request's duration |
+| A lease needs a confirmation of the last 250 ms, not 400 | 0.15 s, by the constants. The two were measured only together |
+
+| On 2 shared cores | Before, 3 faults | After, 6 faults |
+|---|---|---|
+| Until every other machine has confirmed a later write | 1.77 to 1.83 s | 1.48 to 1.56 s |
+| The slowest write | 2.42 to 2.50 s | 1.81 to 1.92 s |
+
+One run before the change ended because a listing on the resumed machine had an old value. The script then ignored `is_stale`, which is the likely cause; it was not confirmed.
+It now waits for a current listing, and nine faults passed.
+
+## Throughput
+
+Three alternating runs of 8 s on 32 idle cores. etcd 3.4 ran twice, through its JSON gateway, and its proxy delays TCP chunks in order.
+
+| | Writes per second | p50, ms | p99, ms |
+|---|---|---|---|
+| ef176245, 5,500 connections | 8,410 to 8,520 | 594 to 608 | 726 to 755 |
+| With both changes | 10,470 to 10,920 | 473 to 485 | 577 to 661 |
+| The same, 10,000 connections | 18,580 to 18,890 | 491 to 492 | 635 to 671 |
+| etcd, 5,500 connections | 19,350 to 20,060 | 298 to 305 | 380 to 393 |
+
+The rate is bound by latency, not by CPU, and **the p99 misses 500 ms**. The 180 ms over etcd fit the wait for the hosts' acknowledgements: a row waits for its host's next poll, travels, and is
+acknowledged by the poll after that. Not built: a host could keep several polls open, so that rows leave at once, which should save about 100 ms.
+
+## Reads
+
+A read became slow because it travels as datagrams, from the agent to the host and back: two emulated hops, and the host's batching interval of 5 ms. A listing paid that for every 250 terminals.
+
+| Change | Gain |
+|---|---|
+| The API first asks a host of its own machine directly, and uses the answer if that has a lease | No hop on one machine |
+| A page sends up to 8 ranges at once | With the first, 1,530 to 1,630 listed terminals per second became 4,390 to 4,950 |
+
+A name lookup asks every host, and takes 132 to 134 ms, as before. **10 ms is below one hop**, so it needs a leased copy of all names on each machine, which was not built.
+Cached routes were left: they are slower by the change of threads that [the HTTP server](http-server.md) describes, and answer 70,000 to 87,000 requests per second.
+
+## A million customers
+
+**Missed.** With ten clients, 20 customer hosts and the full network on 32 cores, one run of each version was interrupted after 150 s, with about 22 cores busy on average.
+Its output was cut, so the count that it had reached and the bottleneck are unknown.
