@@ -50,3 +50,8 @@ Cached routes were left: they are slower by the change of threads that [the HTTP
 
 **Missed.** With ten clients, 20 customer hosts and the full network on 32 cores, one run of each version was interrupted after 150 s, with about 22 cores busy on average.
 Its output was cut, so the count that it had reached and the bottleneck are unknown.
+
+## Ten minutes without the registry
+
+One run on 2 shared cores, with 260 minimums, a region leader's kill and a machine's `down` and `up`. All three windows had an availability of 100% and no violation.
+The 2.0 s for which the machine was stopped have no history, so `check` says INCOMPLETE. If its own terminals, about a fifth, are counted as dark for that time, the result is 99.93%.

@@ -113,7 +113,9 @@ def measure_outage(cluster: Cluster, duration_s: float) -> None:
     print(f"no registry from {start_s:.0f} to {status['time_s']:.0f} s; users: {status['users']}")
     directories = [machine.directory for machine in cluster.machines]
     result = subprocess.run([first.program, "check", "--json", *directories], capture_output=True)
-    for window in json.loads(result.stdout)["windows"]:
+    report = json.loads(result.stdout)
+    print(report["verdict"])
+    for window in report["windows"]:
         violations = {kind: count for kind, count in window["violations"].items() if count}
         print(f"window from {window['start_s']:.0f} s: valid {window['valid']}, "
               f"availability {window['min_rate_availability']}, violations {violations}")
