@@ -1,0 +1,58 @@
+# Backhaul: bent pipes, feeder links and gateway leases
+
+## Problem
+
+`capacity_gbps` was read and ignored. One gateway of 1 Mbit/s in New Zealand "delivered" 3.3 Gbit/s to the North Sea, and a gateway's loss cost nothing.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why (not built unless it has numbers) |
+|---|---|---|
+| Coverage of a bent pipe | An avoidance, per interval of 64 epochs | A per-epoch rule would have needed code in views, terminals, forecast and bounds. Avoidance already makes a predicted setting in all of them |
+| Form of a lease | A rate for each named epoch, which never falls | Durations need the node's clock and an ordered stream. Monotonic rates make loss, reordering and replay harmless |
+| Enforcement at a node | A limiter that lowers caps before placement | A unit budget per beam is not exact in bits, because modulations differ and grants have a tolerance |
+| Renewals of 3 epochs | A quarantine of rates | One-epoch grants wherever the backhaul binds would make every late map cost minimums an epoch, on nearly all nodes |
+| Planner's price | Foreign load in the existing row | Two new fields (landed, then removed unused) would have needed edits in the fast path, the allocator and the joint allocator |
+| Standby capacity | Leased, and used by best effort meanwhile | Idle standby would cost as much as all minimums, about 10% of the capacity |
+| Bits at a dead gateway | The remaining leases carry minimums first, within the epoch | This continues the old rule that any working gateway suffices. Recording routes would add 2 to 3 lost epochs per failure |
+
+## What the search taught
+
+Failing seeds of `fault_search --class backhaul`, in order. The seed ranges differ, and other changes landed in between.
+
+| Step | Failed | Finding |
+|---|---|---|
+| First run | 42 of 100 | Most were the checker's: rows with `adopted` 0 repeat adopted ones |
+| Count adopted rows only | 23 of 150 | Floors started on a share, and the gateway had given the following epochs to others |
+| Only floors get the last 2 epochs; a floor needs 6 leased epochs; offered floors rank as minimums | 15 of 150 | A congested host adopts changes from a `no_gateway` map, so a node without leases now skips placement |
+| That, and a request for all floors at each unknown gateway | 12 of 150 | |
+| Admission control with the limits | 12 of 400 | Floors split in proportion to free capacity oscillated: all nodes chased the same room, and a hold-down of 2 epochs doubled their requests |
+| Floors stay where they fit; all 10 epochs are needed where gateways are half full. Hold-down and full requests deleted | 15 of 400 | The oscillation was gone. Waiting floors now exposed shares that carried a minimum by chance |
+| No share while a floor waits, unless it already serves; retention needs no secured lease | 14 to 17 of 400 | No measurable gain. Wrong guess: the rest was not the protocol. Each region had admitted the whole pool, 217 Mbit/s on 120 |
+| One authority for minimums, and renewals every second epoch | 6 of 400 | |
+| Secured leases allow for slow relays; all nodes leave gateways to bent pipes | 6 of 400; 19 of 1,000 fresh | Seed 188 lost its `unserved_minimum` |
+
+None of the 1,000 has an `overcommit`. Of nine traced displacements, eight follow a gateway's failure. Standby capacity is dedicated, so it is partial once minimums fill over half
+of the gateways, and the others' leases expire about when the dead one does. The user has a notice and is served again within a second. An exemption for that was
+considered and not added. Standby capacity shared between nodes, or a shorter horizon for it in a shortage, could close the gap. Others are shares that carry a new minimum by
+chance, and best effort on gateways of some 50 units.
+
+## Traffic
+
+`zanthe-backhaul` with a tenth of the users and capacity, simulated. Delivered share of the bound:
+
+| Version | Share | Availability | Lost-lease restore p99.9 |
+|---|---|---|---|
+| First | 86.9% | 99.9839% | not measured |
+| Floors stay where they fit; no demand margin in a shortage | 86.5% | 99.9898% | 437 ms |
+| Smaller headrooms, half the gain of portions, a price at the top of the tolerance; silent gateways secure no floor (seed 3; not measured apart) | 88.9% | 99.9899% | 0 ms, max 737 |
+
+In one epoch of the second version: 2.1% unleased, 2.0% lost to the minimum over three epochs, 2.6% leased and not granted, 3.2% granted to users whose burst had ended, 1.3% rounding to
+units. A budget per renewal length would recover the 2.0%, but a share that becomes a floor could then exceed a later epoch. Shared copies get almost no rate while the
+backhaul binds, which is why satellite failures cost about 1,100 user-epochs. Link changes rise from 0.35 to 1.15 per user-minute; whether the price earns that was not tested.
+
+## CPU
+
+Real processes at a tenth of the size, on 8 cores of a loaded machine: 4.8 cores without limits, and 7.0 with them, of which access nodes 2.8 and 4.2, gateways 0.8 and 1.35. Both runs with limits were
+saturated and invalid (generator lag of 140 ms), and broke deadlines. A node asks 3.2 gateways on average. Renewing every second epoch showed no clear gain there (7.1 to 7.0), so measure it again on an idle machine.
+Carrying requests in the time probes would save one gateway's datagrams. Without limits, the new code has 0.07% of the samples of a simulated `demo`.
