@@ -65,9 +65,10 @@ TEST_F(PayloadTest, AppliedShellsCanAddButNotChangePayloads) {
 }
 
 TEST_F(PayloadTest, AppliedGatewayHasALimitOnlyInANetworkWithLimits) {
+  const std::string limited_toml =
+      shell_toml + gateway_toml + "capacity_gbps = 1" + population_toml;
   for (const bool has_limits : {false, true}) {
-    Scenario scenario = load_text(shell_toml + gateway_toml +
-                                  (has_limits ? "capacity_gbps = 1" : "") + population_toml);
+    Scenario scenario = load_text(has_limits ? limited_toml : minimal_toml);
     NetworkUpdate update;
     update.first_epoch = 1000;
     update.gateway_file = directory_.write_file("new.csv", "name,lat,lon,capacity_gbps\nb,1,2,3\n");
