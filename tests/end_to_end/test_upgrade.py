@@ -11,6 +11,7 @@ import pytest
 
 from lasting_cluster import Cluster
 from layout_recovery import run_without_waiting
+from process_cluster import wait_until
 from stored_states import (
     check_changes, open_stored_hosts, read_expected_terminals, read_state_version, set_start_time,
     unpack_archive, wait_for_import,
@@ -97,3 +98,19 @@ def test_machines_upgrade_in_any_order_and_keep_duplicate_names(hosts, tmp_path,
     assert len(page["terminals"]) == 3
     check_changes(first, expected)
     assert first.get_status()["registry"]["duplicate_names"] == 0
+
+
+def test_upgrade_continues_without_a_lost_machine(hosts):
+    del hosts["c"]
+    for host in hosts.values():
+        run_without_waiting(host, "up", *host.up_arguments)
+    first = hosts["a"]
+    wait_until(lambda: not {"registry:0", "registry:3"} & set(first.get_status()["nodes_down"]))
+    for host in hosts.values():
+        run_without_waiting(host, "recover", "--registry", "--accept-data-loss")
+    wait_until(lambda: first.get_status()["registry"]["leader"])
+    # The region restarted without c too, so it cannot compare all logs.
+    for host in hosts.values():
+        run_without_waiting(host, "recover", "--region", 0, "--accept-data-loss")
+    assert first.run_command("retire-host", "c")["added_replicas"]
+    wait_until(lambda: first.get_status()["registry"]["voting_count"] == 3)
