@@ -106,3 +106,26 @@ A host used to offer only a departing user's units to its waiters with the relea
 - **Hiding units that were freed during a round of searches** from its later, lower ranks, and **freezing the rooms** for a round, changed nothing in `several` 9400457
   (2,276 to 2,670 violations), where 7,500 trains cross tiles at 2,000 km/h in rain.
 - **A notice of one whole epoch for every preemption** would remove the need for guarantees. It was not built, because it delays every first unit and every step of a chain by 100 ms.
+
+## Searches
+
+| Program | `no-fault` | `single` | `several` | Seeds with `displaced_minimum` or `overcommit` | With `unserved_minimum` |
+|---|---|---|---|---|---|
+| ef176245, from 9500100 | 1 of 300 | Not run | 8 of 300 | 4 | 1 |
+| These rules, before the registry decided minimums, from 9600000 | Not finished | Not run | 2 of 220 | 2 | 0 |
+| 96d8c974, from 9700000 | 0 of 300 | 3 of 300 | 9 of 600 | 2 | 8 |
+
+`unserved_minimum` became more frequent: the 3,000 seeds from 9400000 had 4. How much of that is due to these rules is open, because admission and recovery changed
+at the same time. Four runs of `single` 9700052 fail up to 80, 85, 90 and 95% of the limit with them, and up to 60, 70, 75 and 90% without the earlier maps, the guarantees and the
+stricter search. No one of the three differed by more than the spread between runs. `single` 9400809 had 4 violations before, and has thousands now.
+
+## Still open
+
+| Seed | Trace |
+|---|---|
+| `single` 9700228 | A host with 39,000 users applied a map 3 ms late at the start of rain. Its beam was uncontended, but the grant had changed, and the terminal had released its other floor |
+| `several` 9600187, 9600148 | Users that had lost no link preempted with first units. In the first, a node that had been paused for 18 s offered old links and removed them 100 ms later |
+| `single` 9100108 | A priority fell and rose within 200 ms. The node preempted by the lower one, which the checker never applies |
+| `several` 9700284 | A preemption just after many users lowered both their priority and their minimum. Not traced further |
+| `several` 9400177 | A host crashed before it saved an acknowledgement, and all disks of the region then took 5.7 s, so the user had no token |
+| `several` 9400991 | 30,000 minimums lose their satellites beside one cell, and wait over 2 s. Not traced |
