@@ -1,22 +1,20 @@
 /* Takeover of a customer host under a higher assignment number, for one user with a minimum.
- *
- * This models a design that the code does not implement yet. See journal/registry-models.md.
+ * See docs/takeover.md.
  *
  * The registry can replace an instance that still runs, and the next instance need not start.
- * Instances restart from their caches. Access nodes and the leader forget assignments on a restart.
- * A claim or report can arrive at any time after its instance has started, repeatedly. Each access
- * node has room for one floor.
+ * Instances restart from their caches. Access nodes forget assignments on a restart. A claim or
+ * notice can arrive at any time after its instance has started, repeatedly. Each access node has
+ * room for one floor.
  *
  * 1. No two instances transmit in the units of one floor.
- * 2. No instance takes or ends the floor of a later one.
+ * 2. No instance takes or ends a floor at a node that has heard a later one.
  * 3. An instance is stopped or fenced only after a later one has started.
- * 4. A floor on another access node ends only after its replacement has worked, or after a release.
- * 5. From every state, once the last instance runs and messages arrive, that instance has the only
- *    floor, or nobody after a release, and no earlier instance has a grant. This needs no
- *    registry. */
+ * 4. From every state, once the last instance runs and messages arrive, that instance has the only
+ *    floor, or nobody after a release, and no earlier instance has a grant. This needs neither the
+ *    registry nor a leader. */
 
 #ifndef MACHINES
-#define MACHINES 2
+#define MACHINES 3
 #endif
 #define NODES 2
 #define SETTLING_ROUNDS 3
@@ -25,10 +23,9 @@
 
 typedef AccessNode {
   byte highest_assignment;
-  byte floor_assignment; /* 0 without a floor. */
-  byte transmitters;     /* The set of machines whose grant has not expired. */
-  bool is_quarantined;   /* It grants nothing until the earlier grants have expired. */
-  bool has_relay         /* Only for WEAKEN_RELAY_ONCE. */
+  bool has_floor;
+  byte transmitters;  /* The set of machines whose grant has not expired. */
+  bool is_quarantined /* It sends no map until the earlier grants have expired. */
 }
 
 /* The registry. Each takeover uses the next machine. */
@@ -38,24 +35,19 @@ byte assignments[MACHINES]; /* 0 for a machine that has no instance. */
 byte started_machines = 1, running_machines = 1;
 bool is_released;
 
-/* The leader. All floors below `replacing_assignment` can end. */
-byte leader_assignment, replacing_assignment;
-
 AccessNode nodes[NODES];
 
-byte max_started_assignment = 1, max_working_assignment; /* History variables. */
-byte m, n, round, visible_node;                          /* Scratch variables, 0 between steps. */
+byte max_started_assignment = 1; /* A history variable. */
+byte m, n, round, visible_node;  /* Scratch variables, 0 between steps. */
 
 #define NODE nodes[n]
-#define HAS_GRANT(machine) \
-  (HAS(nodes[0].transmitters, machine) || HAS(nodes[1].transmitters, machine))
 
-inline set_floor(assignment) {
+/* The floor stays, and so passes to the higher assignment. */
+inline observe_assignment(assignment) {
 #ifndef WEAKEN_NO_QUARANTINE
-  NODE.is_quarantined = (NODE.is_quarantined ||
-                         (NODE.floor_assignment != 0 && NODE.floor_assignment != assignment));
+  NODE.is_quarantined = (NODE.is_quarantined || assignment > NODE.highest_assignment);
 #endif
-  NODE.floor_assignment = assignment
+  NODE.highest_assignment = MAX(NODE.highest_assignment, assignment)
 }
 
 inline expire_grants() {
@@ -66,76 +58,33 @@ inline expire_grants() {
 #ifdef WEAKEN_NO_FENCING
 #define IS_ACCEPTED true
 #else
-#define IS_ACCEPTED (assignments[m] >= NODE.highest_assignment)
-#endif
-/* A claim takes over the superseded floor on its own node, because a full beam has no other room. */
-#ifdef WEAKEN_NO_FLOOR_INHERITANCE
-#define HAS_ROOM (NODE.floor_assignment == 0)
-#else
-#define HAS_ROOM true
+#define IS_ACCEPTED (assignments[m] == NODE.highest_assignment)
 #endif
 
-inline handle_claim() {
+inline handle_claim(needs_floor) {
+  observe_assignment(assignments[m]);
   if
-  :: IS_ACCEPTED && HAS_ROOM ->
-    assert(assignments[m] >= NODE.floor_assignment);
-    NODE.highest_assignment = MAX(NODE.highest_assignment, assignments[m]);
-    set_floor(assignments[m])
+  :: IS_ACCEPTED ->
+    assert(assignments[m] >= NODE.highest_assignment);
+    NODE.has_floor = needs_floor
   :: else
   fi
 }
 
-/* A grant names the assignment, and not only the user. */
+/* A map names the assignment, and not only the user. */
 #ifdef WEAKEN_GRANT_WITHOUT_ASSIGNMENT
-#define IS_OWN_GRANT (NODE.floor_assignment != 0)
+#define IS_OWN_MAP (NODE.has_floor && !NODE.is_quarantined)
 #else
-#define IS_OWN_GRANT (NODE.floor_assignment == assignments[m])
+#define IS_OWN_MAP \
+  (NODE.has_floor && !NODE.is_quarantined && NODE.highest_assignment == assignments[m])
 #endif
 
 inline receive_map() {
   if
-#ifndef WEAKEN_SUPERSEDED_INSTANCE_RUNS
+#if !defined(WEAKEN_SUPERSEDED_INSTANCE_RUNS) && !defined(WEAKEN_GRANT_WITHOUT_ASSIGNMENT)
   :: NODE.highest_assignment > assignments[m] -> running_machines = running_machines & ~(1 << m)
 #endif
-  :: else ->
-    if
-    :: IS_OWN_GRANT && !NODE.is_quarantined ->
-      NODE.transmitters = NODE.transmitters | (1 << m);
-      max_working_assignment = MAX(max_working_assignment, assignments[m])
-    :: else
-    fi
-  fi
-}
-
-/* The leader learns an assignment only from its instance. */
-#ifdef WEAKEN_END_FLOORS_AT_TAKEOVER
-#define IS_REPLACEMENT_COMPLETE true
-#elif defined(WEAKEN_RELEASE_KEEPS_SUPERSEDED_FLOOR)
-#define IS_REPLACEMENT_COMPLETE HAS_GRANT(m)
-#else
-#define IS_REPLACEMENT_COMPLETE (HAS_GRANT(m) || is_released)
-#endif
-
-inline handle_report() {
-  leader_assignment = MAX(leader_assignment, assignments[m]);
-  replacing_assignment = (assignments[m] == leader_assignment && IS_REPLACEMENT_COMPLETE
-                            -> leader_assignment : replacing_assignment)
-}
-
-inline handle_relay() {
-  if
-  :: NODE.has_relay
-  :: else ->
-#ifdef WEAKEN_RELAY_ONCE
-    NODE.has_relay = (replacing_assignment == MACHINES);
-#endif
-    NODE.highest_assignment = MAX(NODE.highest_assignment, leader_assignment);
-    if
-    :: NODE.floor_assignment != 0 && NODE.floor_assignment < replacing_assignment ->
-      assert(is_released || max_working_assignment > NODE.floor_assignment);
-      set_floor(0)
-    :: else
-    fi
+  :: else -> NODE.transmitters = NODE.transmitters | (IS_OWN_MAP -> 1 << m : 0)
   fi
 }
 
@@ -154,17 +103,22 @@ inline check_invariants() {
   n = 0
 }
 
-/* The last instance needs only `visible_node`, and releases its own floor on the other one. */
+/* The last instance needs only `visible_node`. It learns of any other floor from a map. */
 inline settle_user() {
   m = last_machine;
   start_instance();
   for (round : 1 .. SETTLING_ROUNDS) {
     for (n : 0 .. NODES - 1) {
       m = last_machine;
+#ifndef WEAKEN_NO_QUERIES
       if
-      :: n == visible_node && !is_released -> handle_claim()
-      :: else ->
-        NODE.floor_assignment = (NODE.floor_assignment == assignments[m] -> 0 : NODE.floor_assignment)
+      :: NODE.has_floor -> observe_assignment(assignments[m])
+      :: else
+      fi;
+#endif
+      if
+      :: n == visible_node || IS_OWN_MAP -> handle_claim((n == visible_node && !is_released))
+      :: else
       fi;
       expire_grants();
       for (m : 0 .. last_machine) {
@@ -173,15 +127,13 @@ inline settle_user() {
         :: else
         fi
       }
-      m = last_machine;
-      handle_report();
-      handle_relay()
     }
   }
-  assert(running_machines == 1 << last_machine);
+  m = last_machine;
+  assert(running_machines == 1 << m);
   for (n : 0 .. NODES - 1) {
-    assert(NODE.floor_assignment == (n == visible_node && !is_released -> assignments[m] : 0));
-    assert(NODE.transmitters == (NODE.floor_assignment == 0 -> 0 : 1 << m))
+    assert(NODE.has_floor == (n == visible_node && !is_released));
+    assert(NODE.transmitters == (NODE.has_floor -> 1 << m : 0))
   }
   n = 0
 }
@@ -192,8 +144,8 @@ inline run_registry() {
     committed_assignment++;
     last_machine++;
     assignments[last_machine] = committed_assignment;
-#ifdef WEAKEN_RELAY_BEFORE_START
-    leader_assignment = committed_assignment
+#ifdef WEAKEN_NOTICE_BEFORE_START
+    observe_assignment(committed_assignment)
 #endif
 #ifdef WEAKEN_ASSIGNMENT_REPEATS
   :: committed_assignment = 0 /* An uncommitted assignment was sent, or `recover` did not raise it. */
@@ -212,13 +164,13 @@ init {
        :: m == 0 && n == 0 -> run_registry()
        :: m <= last_machine -> start_instance()
        :: running_machines = running_machines & ~(1 << m)
-       :: HAS(started_machines, m) -> handle_claim()
-       :: HAS(started_machines, m) -> handle_report()
+       :: HAS(started_machines, m) -> handle_claim(true)
+       :: HAS(started_machines, m) -> handle_claim(false)
+       :: HAS(started_machines, m) -> observe_assignment(assignments[m])
        :: HAS(running_machines, m) -> receive_map()
-       :: true -> handle_relay()
+       :: NODE.has_floor = true /* A plan offers it. */
        :: expire_grants()
-       :: NODE.highest_assignment = 0; set_floor(0) /* A restart. */
-       :: leader_assignment = 0; replacing_assignment = 0 /* A failover. */
+       :: NODE.highest_assignment = 0; NODE.has_floor = false; NODE.is_quarantined = true /* A restart. */
        fi;
        skip;
        d_step { check_invariants() }

@@ -50,9 +50,10 @@ class AccessNode final : public Node, public BeamInspector {
         paths_(self_, clock_),
         interruptions_(self_, clock_, paths_),
         shared_(options.tunables),
-        claims_(self_, options.token_key, shared_.links),
+        claims_(self_, hosts_, options.token_key, shared_.links),
         groups_(self_, shared_.links),
-        announcer_(self_, shared_.links.get_placement(),
+        announcer_(self_, hosts_, shared_.links.get_placement(),
+                   get_max_renewal_epochs(tunables_, 0ms),
                    [this](RegionId region) { return sessions_.at(region).get_term(); }),
         next_epoch_(get_due_epoch()) {
     if (BackhaulLimit::is_needed(self_)) backhaul_.emplace(self_, tunables_, shared_.links);
@@ -60,9 +61,9 @@ class AccessNode final : public Node, public BeamInspector {
 
   void handle_message(const Envelope& envelope, std::string_view payload) override {
     wire::Message message;
-    if (envelope.source.index >= self_.network.get_node_count(envelope.source.role) ||
+    if (!self_.network.contains_node(envelope.source) ||
         !message.ParseFromArray(payload.data(), static_cast<int>(payload.size())) ||
-        !dispatch_message(envelope, message, payload)) {
+        !dispatch_message(envelope, message)) {
       ++shared_.counters.malformed_messages;
     } else if (!next_epoch_ && has_work()) {
       next_epoch_ = get_due_epoch() + 1;
@@ -283,11 +284,10 @@ class AccessNode final : public Node, public BeamInspector {
 
   // Each of the following handlers returns false, and changes nothing, for a malformed message.
 
-  bool dispatch_message(const Envelope& envelope, wire::Message& message,
-                        std::string_view payload) {
+  bool dispatch_message(const Envelope& envelope, wire::Message& message) {
     switch (envelope.source.role) {
       case Role::controller:
-        return handle_controller_message(envelope, message, payload);
+        return handle_controller_message(envelope, message);
       case Role::gateway:
         return handle_gateway_message(envelope, message);
       case Role::terminal_host:
@@ -300,8 +300,7 @@ class AccessNode final : public Node, public BeamInspector {
     return false;
   }
 
-  bool handle_controller_message(const Envelope& envelope, const wire::Message& message,
-                                 std::string_view payload) {
+  bool handle_controller_message(const Envelope& envelope, wire::Message& message) {
     const auto is_authorized = [&](const auto& body) {
       return is_from_replica(self_.network, envelope, body.region());
     };
@@ -326,15 +325,27 @@ class AccessNode final : public Node, public BeamInspector {
       return true;
     }
     const wire::Downlink& downlink = message.downlink();
+    const auto host = to_id<TerminalHostId>(downlink.terminal_host());
     if (!message.has_downlink() || !is_authorized(downlink) ||
-        downlink.terminal_host() >= self_.network.get_terminal_host_count()) {
+        downlink.terminal_host() >= self_.network.get_terminal_host_count() ||
+        get_assigned_index(message.assignment()) >= self_.network.get_instance_count(host)) {
       return false;
     }
     if (get_session(downlink.region()).accept_downlink(envelope, downlink)) {
-      const NodeAddress host{Role::terminal_host, downlink.terminal_host()};
-      self_.context.send_message({to_address(self_.id), host}, payload);
+      if (message.assignment() > 0) accept_assignment(host, message.assignment());
+      hosts_.send_message(host, message);
     }
     return true;
+  }
+
+  /// Returns false if `assignment` is superseded.
+  bool accept_assignment(TerminalHostId host, Assignment assignment) {
+    const std::strong_ordering order = hosts_.observe_assignment(host, assignment);
+    if (std::is_gt(order)) {
+      announcer_.switch_instance(host);
+      claims_.switch_instance(host);
+    }
+    return std::is_gteq(order);
   }
 
   bool handle_gateway_message(const Envelope& envelope, const wire::Message& message) {
@@ -391,7 +402,15 @@ class AccessNode final : public Node, public BeamInspector {
   }
 
   bool handle_host_message(const Envelope& envelope, wire::Message& message) {
-    const auto host = to_id<TerminalHostId>(envelope.source.index);
+    const TerminalHostId host = get_host_id(envelope.source);
+    // A standby has a clock too, but its responses show nothing about the terminals.
+    if (message.has_time_response() && self_.network.has_standbys(host)) {
+      handle_time_response(envelope, message);
+      return true;
+    }
+    if (get_assigned_index(message.assignment()) != get_instance_index(envelope.source))
+      return false;
+    if (!accept_assignment(host, message.assignment())) return true;
     unanswered_map_counts_.erase(host);
     if (silent_hosts_.erase(host) > 0) shared_.links.end_silence(make_host_filter(host));
     if (message.has_time_response()) {
@@ -404,6 +423,7 @@ class AccessNode final : public Node, public BeamInspector {
   }
 
   bool handle_host_request(TerminalHostId host, wire::Message& message) {
+    if (message.has_assignment_notice()) return true;
     if (message.has_uplink()) return handle_uplink(host, message);
     if (message.has_claim_request()) return handle_claims(host, message.claim_request());
     if (message.has_group_request()) return groups_.handle_request(host, message.group_request());
@@ -448,6 +468,7 @@ class AccessNode final : public Node, public BeamInspector {
   InterruptionMonitor interruptions_;
   SharedState shared_;
   std::optional<BackhaulLimit> backhaul_;
+  HostRouter hosts_{self_};
   ClaimService claims_;
   GroupScheduler groups_;
   /// The maps that asked each host for a reply since its last message.

@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t max_unacknowledged_maps = 15;
 /// The tags and the length of one element of `GrantMap.terms`, beyond its own size.
 constexpr std::size_t term_overhead_bytes = 2;
+/// Bounds the time for which a node that has missed a takeover serves the previous instance.
+constexpr Epoch standby_query_interval_epochs = 10;
 
 }  // namespace
 
@@ -56,12 +58,14 @@ void Announcer::announce_epoch(Epoch epoch, Duration lead, Mode mode,
       session.mode = mode;
       continue_session(session, epoch, select_changes(changes, host),
                        std::ranges::equal_range(groups, host, {}, &GroupGrant::host));
-    } else if (has_links && mode != Mode::silent) {
+    } else if (has_links && mode != Mode::silent && epoch >= session.quarantine_end) {
       session.open(epoch, mode);
       ++session_count_;
       if (all_links.empty()) all_links = placement_.list_links();
       enqueue_map(session, epoch, select_changes(all_links, host), {});
     }
+    if (has_links && (epoch - session.session) % standby_query_interval_epochs == 0)
+      router_.query_standbys(host);
     const bool host_has_links = has_links || !session.withheld_changes.empty();
     session.epochs_without_links = host_has_links ? 0 : session.epochs_without_links + 1;
     const bool is_conclusive = mode == Mode::serving || mode == Mode::no_gateway;
@@ -174,6 +178,7 @@ void Announcer::enqueue_map(HostSession& session, Epoch epoch, std::span<const G
     add_term(region);
   }
   part.set_complete(true);
+  session.expiry_epoch = std::max(session.expiry_epoch, epoch + max_renewal_epochs_);
   session.map_end_sequences.push_back(enqueue_part());
 }
 
@@ -195,10 +200,7 @@ void Announcer::send_segments(TerminalHostId host, HostSession& session,
       if (lead) body.set_lead_ms(static_cast<std::int32_t>(*lead / 1ms));
     }
     *body.mutable_segment() = std::move(*segment);
-    const std::string payload = message.SerializeAsString();
-    for (int count = is_doubled ? 2 : 1; count > 0; --count) {
-      self_.context.send_message({to_address(self_.id), to_address(host)}, payload);
-    }
+    for (int count = is_doubled ? 2 : 1; count > 0; --count) router_.send_message(host, message);
   }
 }
 
@@ -207,9 +209,15 @@ void Announcer::send_beacons(bool continues) {
     if (session.mode == Mode::silent) continue;
     wire::Message message;
     message.mutable_beacon()->set_last(!continues || session.link_counts.empty());
-    self_.context.send_message({to_address(self_.id), to_address(host)},
-                               message.SerializeAsString());
+    router_.send_message(host, message);
   }
+}
+
+void Announcer::switch_instance(TerminalHostId host) {
+  const auto entry = hosts_.find(host);
+  if (entry == hosts_.end()) return;
+  entry->second.close();
+  entry->second.quarantine_end = entry->second.expiry_epoch;
 }
 
 void Announcer::handle_segment(TerminalHostId host, const wire::MapSegment& segment) {

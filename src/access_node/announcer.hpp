@@ -2,12 +2,13 @@
 
 #include <boost/container/flat_map.hpp>
 #include <functional>
+#include <limits>
 #include <map>
 #include <span>
 #include <vector>
 
 #include "access_node/group_scheduler.hpp"
-#include "access_node/identity.hpp"
+#include "access_node/host_router.hpp"
 #include "access_node/placement.hpp"
 #include "protocol/reliable_stream.hpp"
 
@@ -22,8 +23,14 @@ class Announcer {
 
   enum class Mode : std::uint8_t { silent, no_gateway, gateway_overdue, probe_missed, serving };
 
-  Announcer(const Identity& self, const Placement& placement, TermGetter get_term)
-      : self_(self), placement_(placement), get_term_(std::move(get_term)) {}
+  /// No grant is renewed for more than `max_renewal_epochs`.
+  Announcer(const Identity& self, const HostRouter& router, const Placement& placement,
+            Epoch max_renewal_epochs, TermGetter get_term)
+      : self_(self),
+        router_(router),
+        placement_(placement),
+        max_renewal_epochs_(max_renewal_epochs),
+        get_term_(std::move(get_term)) {}
 
   /// Takes every result of `Placement::place_links`, in any `mode`. Unless `mode` is `silent`,
   /// `epoch` is greater than in all calls since the last one that was. It starts after `lead`.
@@ -39,6 +46,9 @@ class Announcer {
   /// Sends a beacon to each host that has an open session. `continues` promises the next one to
   /// the hosts that have links.
   void send_beacons(bool continues);
+  /// Call when `host` has a higher assignment. Its instance inherits all links, in a session that
+  /// opens once the grants of the previous instance have expired.
+  void switch_instance(TerminalHostId host);
   void handle_segment(TerminalHostId host, const wire::MapSegment& segment);
 
   /// Calls `visit(host, epoch_count)` for each host, with the epochs since it last replied.
@@ -60,6 +70,8 @@ class Announcer {
     Epoch session = 0;
     /// The mode of the session's maps. `silent` means that the next map needs a new session.
     Mode mode = Mode::silent;
+    Epoch expiry_epoch = std::numeric_limits<Epoch>::min();  ///< Of all announced grants.
+    Epoch quarantine_end = expiry_epoch;                     ///< No session opens before it.
     int epochs_since_reply = 0;
     int epochs_without_links = 0;
     /// Until then, the radio counts as lossy because the host has missed a map.
@@ -83,7 +95,9 @@ class Announcer {
   void send_segments(TerminalHostId host, HostSession& session, std::optional<Duration> lead);
 
   Identity self_;
+  const HostRouter& router_;
   const Placement& placement_;
+  Epoch max_renewal_epochs_;
   TermGetter get_term_;
   std::map<TerminalHostId, HostSession> hosts_;
   Time last_contact_ = Time::min();

@@ -98,10 +98,7 @@ void ClaimService::send_reply(TerminalHostId host, std::span<const ClaimResult> 
   reply.set_epoch(status.next_map_epoch);
   reply.set_draining(status.is_draining);
   for (const RegionId region : status.fenced_regions) reply.add_fenced_regions(to_index(region));
-  const auto send_message = [&] {
-    self_.context.send_message({to_address(self_.id), to_address(host)},
-                               message.SerializeAsString());
-  };
+  const auto send_message = [&] { router_.send_message(host, message); };
 
   // The rooms go first, so that a terminal's reaction to its result can use them.
   const FloorTable& floors = links_.get_floors();

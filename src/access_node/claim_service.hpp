@@ -5,7 +5,7 @@
 #include <map>
 #include <span>
 
-#include "access_node/identity.hpp"
+#include "access_node/host_router.hpp"
 #include "access_node/link_table.hpp"
 #include "protocol/messages.pb.h"
 #include "protocol/token.hpp"
@@ -24,8 +24,9 @@ class ClaimService {
     Time time{};                           ///< In cluster time.
   };
 
-  ClaimService(const Identity& self, const TokenKey& token_key, LinkTable& links)
-      : self_(self), token_key_(token_key), links_(links) {}
+  ClaimService(const Identity& self, const HostRouter& router, const TokenKey& token_key,
+               LinkTable& links)
+      : self_(self), router_(router), token_key_(token_key), links_(links) {}
 
   void set_token_keys(const TokenKey& key, std::span<const SecondaryTokenKey> secondary_keys) {
     token_key_ = key;
@@ -35,6 +36,11 @@ class ClaimService {
   /// Returns false, and changes nothing, if `request` is malformed.
   bool handle_request(TerminalHostId host, const wire::ClaimRequest& request,
                       const NodeStatus& status);
+  /// Discards the waiting requests of the previous instance of `host`.
+  void switch_instance(TerminalHostId host) {
+    std::erase_if(early_requests_, [host](const auto& entry) { return entry.first == host; });
+    request_times_.erase(host);
+  }
   /// Applies the requests that waited for the last map, and repeats the notices.
   void handle_map(const NodeStatus& status);
   void add_metrics(Metrics& metrics) const;
@@ -49,6 +55,7 @@ class ClaimService {
                   const NodeStatus& status);
 
   Identity self_;
+  const HostRouter& router_;
   TokenKey token_key_;
   std::vector<SecondaryTokenKey> secondary_keys_;
   LinkTable& links_;

@@ -174,6 +174,7 @@ class FleetPoller {
     wire::HostQuery query;  ///< For the next page.
     std::uint32_t first_user = 0;
     std::int64_t start_change_number = 0;  ///< 0 after a page from the registry.
+    std::optional<Assignment> assignment;  ///< Of the instance that answered last.
     std::uint64_t number = 0;
     Time next_time = Time::min();
     boost::unordered_flat_map<std::uint32_t, Member> members;
@@ -195,6 +196,13 @@ class FleetPoller {
 
   void read_next_page(Scan& scan, PollResult& result) {
     const wire::HostAnswer answer = query_page(scan);
+    // The change numbers of two instances of a host are not comparable.
+    if (!answer.is_host_silent() &&
+        std::exchange(scan.assignment, answer.assignment()).value_or(answer.assignment()) !=
+            answer.assignment()) {
+      result.next_poll_delay = {};
+      return restart_scan(scan, 0);
+    }
     for (const wire::UserSnapshot& snapshot : answer.snapshots()) {
       if (update_member(scan, snapshot, answer.is_host_silent()))
         *result.snapshots.Add() = snapshot;

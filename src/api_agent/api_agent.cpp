@@ -10,7 +10,7 @@ struct ApiAgent::Components {
   Components(const Network& network, const NodeOptions& options, NodeContext& context)
       : endpoint(context, options.address),
         registry(endpoint, [&network] { return customer::list_registry_members(network); }),
-        hosts(endpoint),
+        hosts(network, endpoint),
         changes(network, context, registry, hosts),
         reader(network, registry, hosts) {}
 

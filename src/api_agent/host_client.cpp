@@ -1,36 +1,78 @@
 #include "api_agent/host_client.hpp"
 
 namespace skylease::api_agent {
+namespace {
 
-void HostClient::query_host(TerminalHostId host, const wire::HostQuery& query,
+/// Applies to a silent host, and to one with standbys while a query is open.
+constexpr Duration probe_interval = rpc::default_silence_timeout;
+
+}  // namespace
+
+void HostClient::query_host(TerminalHostId id, const wire::HostQuery& query,
                             Duration silence_timeout, OptionalAnswerHandler handler) {
   wire::HostCall call;
   *call.mutable_query() = query;
-  const auto handle_reply = [this, host, handler = std::move(handler)](const auto& reply) {
-    if (reply) {
-      probe_times_.erase(host);
-    } else {
-      probe_times_.try_emplace(host, endpoint_.get_time());
-    }
-    if (handler) handler(rpc::parse_reply<wire::HostAnswer>(reply));
+  Host& host = hosts_[id];
+  if (network_.has_standbys(id))
+    host.probe_time = std::min(host.probe_time, endpoint_.get_time() + probe_interval);
+  send_query(id, host.queries.insert(host.queries.end(), {call.SerializeAsString(), silence_timeout,
+                                                          std::move(handler)}));
+}
+
+void HostClient::send_query(TerminalHostId id, std::list<Query>::iterator query) {
+  Host& host = hosts_.at(id);
+  const auto handle_reply = [this, id, &host, query](const auto& reply) {
+    std::optional<wire::HostAnswer> answer = rpc::parse_reply<wire::HostAnswer>(reply);
+    if (answer && follow_assignment(id, *answer)) return;
+    if (answer && answer->is_standby()) answer.reset();
+    const OptionalAnswerHandler handler = std::move(query->handler);
+    host.queries.erase(query);
+    host.is_silent = !answer;
+    if (host.is_silent) host.probe_time = std::min(host.probe_time, endpoint_.get_time());
+    if (handler) handler(std::move(answer));
   };
-  endpoint_.start_call(to_address(host), call.SerializeAsString(), handle_reply, silence_timeout);
+  query->call_id = endpoint_.start_call(get_assigned_address(id, host.assignment), query->request,
+                                        handle_reply, query->silence_timeout);
+}
+
+bool HostClient::follow_assignment(TerminalHostId id, const wire::HostAnswer& answer) {
+  Host& host = hosts_.at(id);
+  if (answer.assignment() <= host.assignment) return false;
+  host.assignment = answer.assignment();
+  for (auto query = host.queries.begin(); query != host.queries.end(); ++query) {
+    endpoint_.cancel_call(query->call_id);
+    send_query(id, query);
+  }
+  return true;
+}
+
+void HostClient::probe_instances(TerminalHostId id) {
+  wire::HostCall call;
+  call.mutable_query()->mutable_get_live_states();
+  const auto handle_reply = [this, id](const auto& reply) {
+    const std::optional<wire::HostAnswer> answer = rpc::parse_reply<wire::HostAnswer>(reply);
+    if (!answer) return;
+    follow_assignment(id, *answer);
+    Host& host = hosts_.at(id);
+    if (!answer->is_standby() && answer->assignment() == host.assignment) host.is_silent = false;
+  };
+  for (std::uint32_t index = 0; index < network_.get_instance_count(id); ++index)
+    endpoint_.start_call(get_instance_address(id, index), call.SerializeAsString(), handle_reply);
 }
 
 void HostClient::handle_timer() {
   const Time now = endpoint_.get_time();
-  wire::HostQuery probe;
-  probe.mutable_get_live_states();
-  for (auto& [host, time] : probe_times_) {
-    if (now < time) continue;
-    time = now + rpc::default_silence_timeout;
-    query_host(host, probe, rpc::default_silence_timeout, {});
+  for (auto& [id, host] : hosts_) {
+    if (now < host.probe_time) continue;
+    const bool needs_probe = host.is_silent || (network_.has_standbys(id) && !host.queries.empty());
+    host.probe_time = needs_probe ? now + probe_interval : infinite_time;
+    if (needs_probe) probe_instances(id);
   }
 }
 
 Time HostClient::get_next_timer() const {
   Time next_timer = infinite_time;
-  for (const auto& [host, time] : probe_times_) next_timer = std::min(next_timer, time);
+  for (const auto& [id, host] : hosts_) next_timer = std::min(next_timer, host.probe_time);
   return next_timer;
 }
 

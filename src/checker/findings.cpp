@@ -16,6 +16,7 @@
 #include "checker/promises/ledger_audit.hpp"
 #include "checker/promises/minimum_checks.hpp"
 #include "checker/promises/rank_checks.hpp"
+#include "checker/promises/takeover_checks.hpp"
 
 namespace skylease::checker {
 namespace {
@@ -79,19 +80,23 @@ class RunAnalysis {
     run_batches(std::min(host_count, max_loaded_hosts), 1, threading_,
                 [&](std::size_t, std::size_t) {
                   for (std::size_t host = next_host++; host < host_count; host = next_host++) {
-                    analyze_host(*context_.host_files[host]);
+                    analyze_host(to_id<TerminalHostId>(host));
                   }
                 });
   }
 
-  void analyze_host(const RecordFile& file) {
-    if (std::ranges::count(context_.history.unrecorded_hosts, file.node.index) > 0) return;
-    const UserSpan users = get_issued_users(context_.network, context_.world, file.node.index);
-    const HostRecords host(file, context_.network, users);
+  void analyze_host(TerminalHostId id) {
+    if (context_.is_unrecorded(id)) return;
+    const UserSpan users = get_issued_users(context_.network, context_.world, to_index(id));
+    const HostHistory host(context_, id, users);
     run_user_batches(context_, users, threading_,
                      [&](UserSpan batch) { analyze_users(host, batch); });
+    for (const HostRecords& instance : host.get_instances()) add_lags(instance.get_reader());
+  }
+
+  void add_lags(const HistoryReader& reader) {
     const std::scoped_lock lock(mutex_);
-    host.get_reader().visit_rows<GeneratorLagRecord>([&](const GeneratorLagRecord& row) {
+    reader.visit_rows<GeneratorLagRecord>([&](const GeneratorLagRecord& row) {
       if (context_.measured_epochs.contains(get_epoch(row.time))) {
         findings_.generator_lags.add_sample(row.lag);
       } else if (context_.epochs.contains(get_epoch(row.time))) {
@@ -100,8 +105,19 @@ class RunAnalysis {
     });
   }
 
-  void analyze_users(const HostRecords& host, UserSpan users) {
-    UserCursor cursor(host);
+  /// Applies the checks that bind every instance of a host, whether or not it has the duty.
+  void check_tenures(const UserTimeline& user, Visibility& visibility,
+                     std::span<const TenureRecords> tenures, ViolationLog& violations) const {
+    if (tenures.size() == 1) return check_grants(user, control_plane_.terms, violations);
+    for (const TenureRecords& tenure : tenures) {
+      check_grants(UserTimeline(context_, visibility, user.id, tenure.records),
+                   control_plane_.terms, violations);
+    }
+    check_takeovers(context_, tenures, violations);
+  }
+
+  void analyze_users(const HostHistory& host, UserSpan users) {
+    HostCursor cursor(host);
     const auto sorted_users = sort_by_tile(context_, users);
     Visibility visibility(context_, list_fixed_tiles(context_.world, sorted_users));
     UnitHoldings::Writer holdings(holdings_);
@@ -117,19 +133,21 @@ class RunAnalysis {
     for (const auto& [tile, id] : sorted_users) {
       const UserTimeline user(context_, visibility, id, cursor.read_user_records(id));
       const std::vector<LinkDrop> drops = find_link_drops(user);
-      check_grants(user, control_plane_.terms, violations);
+      check_tenures(user, visibility, cursor.get_tenure_records(), violations);
       check_deadlines(user, drops, violations);
       check_leases(user, violations);
       check_ranks(user, violations);
-      granted_terms.add_grants(user.records.grants);
       admitted_loads.add_user(user);
-      ledgers_.check_user(user, violations);
+      if (!is_unrecorded(id)) ledgers_.check_user(user, violations);
       collect_shortfall(user, drops, shortfalls);
       collect_displacements(user, displacements, violations);
       add_needed_units(user, needed_units);
       add_held_units(user, drops, held_units);
       add_observation_gaps(user, drops, observation_gaps);
-      add_holdings(user.records.grants, holdings);
+      for (const TenureRecords& tenure : cursor.get_tenure_records()) {
+        granted_terms.add_grants(tenure.records.grants);
+        add_holdings(tenure.records.grants, holdings);
+      }
       service.add_user(user, drops);
     }
     holdings.flush_rows();
@@ -143,6 +161,11 @@ class RunAnalysis {
     admitted_loads_.merge_loads(std::move(admitted_loads));
     std::ranges::move(shortfalls, std::back_inserter(shortfalls_));
     std::ranges::move(displacements, std::back_inserter(displacements_));
+  }
+
+  bool is_unrecorded(UserId user) const {
+    return std::ranges::binary_search(context_.unrecorded_hosts,
+                                      to_index(context_.network.get_terminal_host(user)));
   }
 
   void compare_holdings() {

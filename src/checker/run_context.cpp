@@ -21,13 +21,18 @@ RunContext::RunContext(const Scenario& scenario, const Network& network, const W
                       epochs.end},
       final_epochs{epochs.end - epochs_per_second, epochs.end},
       host_files(find_host_files(history, network)),
+      instance_files(list_instance_files(history)),
+      tenures(read_tenures(history, network)),
+      unrecorded_hosts(list_unrecorded_hosts(history, tenures)),
       connectivity(network, history.summary),
       gateway_reach(network, connectivity, epochs),
-      backhaul(network, history, host_files, connectivity, gateway_reach, epochs),
+      backhaul(network, history, instance_files, connectivity, gateway_reach, epochs),
       ephemeris(network, epochs),
-      transmissions(host_files, epochs),
+      transmissions(instance_files, epochs),
       node_lags(history),
       active_fades(epochs) {
+  for (const auto& [host, host_tenures] : tenures)
+    connectivity.replace_faults(to_address(host), list_duty_faults(host_tenures, history.summary));
   for (const auto& [start, end] : history.unobserved_periods)
     unobserved_epochs |= get_overlapped_epochs(TimeSpan{start, end});
   for (Epoch epoch = epochs.start; epoch < epochs.end; ++epoch) {

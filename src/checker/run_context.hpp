@@ -10,6 +10,7 @@
 #include "checker/ground_truth/ephemeris.hpp"
 #include "checker/ground_truth/node_lags.hpp"
 #include "checker/ground_truth/transmissions.hpp"
+#include "checker/records/tenures.hpp"
 #include "history/run_history.hpp"
 #include "scenario/scenario.hpp"
 
@@ -33,6 +34,15 @@ struct RunContext {
   /// Whether a partial cut can leave an access node without a path to a quorum.
   bool has_isolations() const { return !controller_paths.front().isolations.empty(); }
 
+  /// Returns nothing for a host without standbys.
+  std::span<const Tenure> get_tenures(TerminalHostId host) const {
+    return tenures.contains(host) ? tenures.at(host) : std::span<const Tenure>();
+  }
+  /// Whether no instance of `host` has rows, because its machine recorded nothing.
+  bool is_unrecorded(TerminalHostId host) const {
+    return !tenures.contains(host) && std::ranges::count(unrecorded_hosts, to_index(host)) > 0;
+  }
+
   /// Returns a name such as "satellite:main.3.7 (access node 97)".
   std::string describe_access_node(AccessNodeId node) const;
 
@@ -45,7 +55,11 @@ struct RunContext {
   EpochSpan measured_epochs;   ///< Those after the warm-up.
   EpochSpan final_epochs;      ///< Those of the last second.
   EpochSet unobserved_epochs;  ///< When terminals without history can have held any unit.
-  std::vector<const RecordFile*> host_files;
+  std::vector<const RecordFile*> host_files;      ///< Of each host's instance 0.
+  std::vector<const RecordFile*> instance_files;  ///< Those, and the files of standbys.
+  Tenures tenures;
+  std::vector<std::uint32_t> unrecorded_hosts;  ///< See `list_unrecorded_hosts`.
+  /// The address of a terminal host stands for the instance that has the duty.
   Connectivity connectivity;
   GatewayReach gateway_reach;
   BackhaulTraffic backhaul;

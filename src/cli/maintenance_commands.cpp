@@ -77,7 +77,9 @@ void run_drain(const Arguments& arguments, ClusterClient& client) {
 
 void run_restart(const Arguments& arguments, ClusterClient& client) {
   client.lock_operations();
-  const Nodes nodes = select_local_nodes(client, arguments.selectors);
+  const Nodes nodes = filter_nodes(
+      select_local_nodes(client, arguments.selectors),
+      [](const NodeState& node) { return node.get_address().role != Role::terminal_host; });
   run_rolling_restart(client, nodes, arguments.max_busy_count);
   print_nodes(arguments, "restarted", nodes);
 }
@@ -143,7 +145,7 @@ void add_maintenance_commands(CLI::App& app) {
   CLI::App& drain = add_command("drain", run_drain,
                                 "Move all links, paths or leadership off nodes, without a gap",
                                 "Example:\n  skylease drain --state state satellite:main.3.7");
-  add_selectors(drain, *arguments, "Satellites, cells, gateways, controllers or registry replicas");
+  add_selectors(drain, *arguments, "Satellites, cells, gateways, replicas or machines");
   drain.add_flag("--undo", arguments->undoes_drain, "Return the nodes to service");
 
   CLI::App& restart =

@@ -19,7 +19,8 @@ void DownlinkQueue::flush_messages(
   for (const auto& entry : pending_) {
     wire::Message message;
     wire::Downlink& downlink = *message.mutable_downlink();
-    std::size_t byte_count = 0;
+    message.set_assignment(entry.second.assignment);
+    std::size_t byte_count = entry.second.assignment > 0 ? sizeof(Assignment) : 0;
     const auto send_if_above = [&](std::size_t limit_bytes) {
       if (byte_count <= limit_bytes) return;
       downlink.set_region(to_index(environment_.region));

@@ -22,6 +22,10 @@ class DownlinkQueue {
   void set_answer_observer(std::function<void(const Answer&)> observer) {
     answer_observer_ = std::move(observer);
   }
+  /// Tells `node` that it has forwarded an uplink of an instance below `assignment`.
+  void add_assignment(AccessNodeId node, TerminalHostId host, Assignment assignment) {
+    pending_[{node, host}].assignment = assignment;
+  }
   void add_receipt(AccessNodeId node, TerminalHostId host, std::uint64_t batch_id);
   void add_answer(AccessNodeId node, const Answer& answer);
   void flush_messages(const Backlog& backlog,
@@ -29,6 +33,7 @@ class DownlinkQueue {
 
  private:
   struct Pending {
+    Assignment assignment = 0;
     std::vector<std::uint64_t> batch_ids;
     std::vector<Answer> answers;
   };

@@ -55,7 +55,7 @@ bool Leadership::handle_node_message(AccessNodeId node, GatewayId gateway,
   switch (message.body_case()) {
     case wire::Message::kUplink:
       sessions_.open_session(node).set_gateway(gateway);
-      return uplinks_.handle_uplink(node, message.uplink());
+      return uplinks_.handle_uplink(node, message.uplink(), message.assignment());
     case wire::Message::kHello:
       sessions_.open_session(node).handle_hello(message.hello(), gateway);
       return true;

@@ -24,7 +24,8 @@ UplinkIntake::UplinkIntake(Environment& environment, scheduler::Planner& planner
       users_(users),
       transfers_(transfers) {}
 
-bool UplinkIntake::handle_uplink(AccessNodeId node, const wire::Uplink& uplink) {
+bool UplinkIntake::handle_uplink(AccessNodeId node, const wire::Uplink& uplink,
+                                 Assignment assignment) {
   wire::UplinkBatchOutline outline;
   if (uplink.region() != to_index(environment_.region) ||
       uplink.terminal_host() >= environment_.network.get_terminal_host_count() ||
@@ -32,6 +33,10 @@ bool UplinkIntake::handle_uplink(AccessNodeId node, const wire::Uplink& uplink) 
     return false;
   }
   const Source source{node, to_id<TerminalHostId>(uplink.terminal_host())};
+  if (std::is_lt(assignments_.observe_assignment(source.host, assignment))) {
+    downlinks_.add_assignment(node, source.host, assignments_.get_assignment(source.host));
+    return true;
+  }
   if (users_loaded_) {
     if (outline.requests().empty()) return apply_batch(source, uplink.batch(), false);
     if (!apply_only_reports(source, outline)) return false;

@@ -3,6 +3,7 @@
 
 #include "controller/admission_service.hpp"
 #include "controller/transfer_service.hpp"
+#include "protocol/assignment_fence.hpp"
 
 namespace skylease::controller {
 
@@ -16,7 +17,7 @@ class UplinkIntake {
                AdmissionService& admissions, ServedUsers& users, TransferService& transfers);
 
   /// Returns false if `uplink` is malformed. Waiting batches are validated and counted later.
-  bool handle_uplink(AccessNodeId node, const wire::Uplink& uplink);
+  bool handle_uplink(AccessNodeId node, const wire::Uplink& uplink, Assignment assignment);
   /// Applies waiting batches until `deadline`. Call it in every tick once the users are loaded.
   void process_queue(Time deadline);
   bool has_due_batches() const;
@@ -50,6 +51,7 @@ class UplinkIntake {
   AdmissionService& admissions_;
   ServedUsers& users_;
   TransferService& transfers_;
+  AssignmentFence assignments_;
   wire::UplinkBatch batch_;  ///< Keeps its buffers between batches.
   std::deque<QueuedBatch> queue_;
   std::size_t queued_byte_count_ = 0;

@@ -58,6 +58,7 @@ enum class LinkEndReason : std::uint8_t {
   no_signal,    ///< The user left coverage or was blocked.
   map_timeout,  ///< Grant maps stopped arriving, or came from a new incarnation.
   no_gateway,   ///< The access node announced that it reaches no gateway.
+  takeover,     ///< Another instance of the terminal host continues the link.
 };
 
 /// Recorded when the link ends.
@@ -162,6 +163,13 @@ struct NameRecord {
   std::string name;
 };
 
+/// An instance of a host with standbys starts or stops serving. Each file begins with its state.
+struct AssignmentRecord {
+  Time time{};
+  std::uint64_t assignment = 0;
+  bool is_serving = true;
+};
+
 /// Where a region's leader lists one user at the end of a simulation. The simulator records it.
 struct LedgerRecord {
   UserId user{};
@@ -185,6 +193,8 @@ class RecordSink {
   virtual void add_record(const EpochRecord& record) = 0;
   virtual void add_record(const GeneratorLagRecord& record) = 0;
   virtual void add_record(const ExternalRecord& record) = 0;
+  /// Only the instances of a host with standbys record these.
+  virtual void add_assignment(const AssignmentRecord& /*record*/) {}
   /// No promise depends on names, so a sink may ignore them.
   virtual void add_name(const NameRecord& /*record*/) {}
 };

@@ -165,6 +165,8 @@ NodeSet FaultSchedule::resolve_selectors(const FaultSpec& spec, const SelectorLi
 
 NodeSet FaultSchedule::resolve_targets(const FaultSpec& spec, Time time) {
   NodeSet targets = resolve_selectors(spec, spec.target, time);
+  if (spec.action == FaultAction::drain)
+    targets.merge(select_host_instances(deployment_, spec.target));
   for (const NodeAddress node : resolve_selectors(spec, spec.except, time)) {
     targets.erase(node);
   }

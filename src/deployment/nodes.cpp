@@ -11,6 +11,12 @@ std::vector<NodeAddress> list_all_nodes(const Network& network) {
       nodes.push_back({role, index});
     }
   }
+  for (std::uint32_t index = 0; index < network.get_terminal_host_count(); ++index) {
+    const auto host = to_id<TerminalHostId>(index);
+    for (std::uint32_t instance = 1; instance < network.get_instance_count(host); ++instance)
+      nodes.push_back(get_instance_address(host, instance));
+  }
+  std::ranges::sort(nodes);
   return nodes;
 }
 

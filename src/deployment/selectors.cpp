@@ -31,6 +31,20 @@ bool depends_on_cluster_state(const SelectorList& selectors) {
   });
 }
 
+NodeSet select_host_instances(const Deployment& deployment, const SelectorList& selectors) {
+  NodeSet instances;
+  for (const NodeAddress node : deployment.nodes) {
+    if (node.role != Role::terminal_host || !deployment.network.has_standbys(get_host_id(node)))
+      continue;
+    const std::string machine =
+        "host:" + deployment.scenario.hosts[deployment.get_host_index(node)].name;
+    for (const std::string& text : selectors) {
+      if (matches_pattern(text, machine)) instances.insert(node);
+    }
+  }
+  return instances;
+}
+
 std::size_t get_population_index(const Scenario& scenario, std::string_view name) {
   const auto found = std::ranges::find(scenario.populations, name, &PopulationSpec::name);
   SKYLEASE_ASSERT(found != scenario.populations.end());

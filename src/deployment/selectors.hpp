@@ -57,6 +57,9 @@ class SelectorResolver {
   std::map<std::pair<std::size_t, Epoch>, RegionId> main_regions_;
 };
 
+/// Returns the instances of hosts with standbys that `*` or a `host:` of `selectors` names.
+NodeSet select_host_instances(const Deployment& deployment, const SelectorList& selectors);
+
 /// Returns the index of the population `name`, which must exist.
 std::size_t get_population_index(const Scenario& scenario, std::string_view name);
 

@@ -60,6 +60,8 @@ std::string_view get_name(LinkEndReason reason) {
       return "map_timeout";
     case LinkEndReason::no_gateway:
       return "no_gateway";
+    case LinkEndReason::takeover:
+      return "takeover";
   }
   return "unknown";
 }

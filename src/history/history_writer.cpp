@@ -42,6 +42,7 @@ void HistoryWriter::add_record(const AdmissionRecord& record) { buffer_record(re
 void HistoryWriter::add_record(const DemandRecord& record) { buffer_record(record); }
 void HistoryWriter::add_record(const LinkRecord& record) { buffer_record(record); }
 void HistoryWriter::add_record(const GrantRecord& record) { buffer_record(record); }
+void HistoryWriter::add_assignment(const AssignmentRecord& record) { buffer_record(record); }
 void HistoryWriter::add_record(const FloorRecord& record) { buffer_record(record); }
 void HistoryWriter::add_record(const GatewayLeaseRecord& record) { buffer_record(record); }
 void HistoryWriter::add_record(const EpochRecord& record) { buffer_record(record); }

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "core/errors.hpp"
+#include "core/host_instances.hpp"
 #include "history/file_error.hpp"
 #include "history/file_io.hpp"
 #include "history/segments.hpp"
@@ -19,6 +20,7 @@ namespace fs = std::filesystem;
 
 constexpr std::array<std::string_view, role_count> role_prefixes = {
     "controller-", "access-node-", "gateway-", "terminal-host-", "registry-", "api-agent-"};
+constexpr std::string_view standby_infix = "-standby-";
 constexpr std::string_view record_extension = ".records";
 constexpr std::string_view scenario_name = "scenario.bin";
 constexpr std::string_view summary_name = "run.json";
@@ -35,8 +37,13 @@ RecordFile parse_record_file_name(const fs::path& path) {
   for (std::size_t role = 0; role < role_prefixes.size(); ++role) {
     if (!stem.starts_with(role_prefixes[role])) continue;
     RecordFile file{.node = {.role = static_cast<Role>(role)}, .path = path};
-    const char* const dot =
+    const char* dot =
         std::from_chars(stem.data() + role_prefixes[role].size(), end, file.node.index).ptr;
+    if (std::string_view(dot, end).starts_with(standby_infix)) {
+      std::uint32_t instance_index = 0;
+      dot = std::from_chars(dot + standby_infix.size(), end, instance_index).ptr;
+      file.node = get_instance_address(get_host_id(file.node), instance_index);
+    }
     if (dot != end) std::from_chars(dot + 1, end, file.incarnation);
     if (stem == fmt::format("{}.{}", get_file_stem(file.node), file.incarnation)) return file;
   }
@@ -79,7 +86,10 @@ void reject_nested_state(const fs::path& root, std::string_view name) {
 }  // namespace
 
 std::string get_file_stem(NodeAddress node) {
-  return fmt::format("{}{}", role_prefixes.at(to_index(node.role)), node.index);
+  const std::string_view prefix = role_prefixes.at(to_index(node.role));
+  if (get_instance_index(node) == 0) return fmt::format("{}{}", prefix, node.index);
+  return fmt::format("{}{}{}{}", prefix, to_index(get_host_id(node)), standby_infix,
+                     get_instance_index(node));
 }
 
 void OutputDirectory::create(std::string_view serialized_scenario) const {

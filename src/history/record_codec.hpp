@@ -112,6 +112,12 @@ struct Schema<LedgerRecord> {
 };
 
 template <>
+struct Schema<AssignmentRecord> {
+  static constexpr BlockType block_type = BlockType::assignments;
+  static auto tie_columns(auto& row) { return std::tie(row.time, row.assignment, row.is_serving); }
+};
+
+template <>
 struct Schema<NameRecord> {
   static constexpr BlockType block_type = BlockType::names;
   static auto tie_columns(auto& row) { return std::tie(row.user, row.name); }

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "core/errors.hpp"
+#include "history/history_reader.hpp"
+
 namespace skylease::history {
 namespace {
 
@@ -15,6 +18,20 @@ std::string describe_gap_cause(std::uint64_t first, std::uint64_t next) {
   return fmt::format("{} incomplete or deleted",
                      first + 1 == next ? fmt::format("segment {} is", first)
                                        : fmt::format("segments {} to {} are", first, next - 1));
+}
+
+/// Whether a terminal host of `segment` is no standby at `time`, or its file does not show that.
+bool has_serving_host(const Segment& segment, Time time) try {
+  return std::ranges::any_of(segment.list_record_files(), [time](const RecordFile& file) {
+    if (file.node.role != Role::terminal_host) return false;
+    bool is_serving = true;
+    HistoryReader(file).visit_rows<AssignmentRecord>([&](const AssignmentRecord& row) {
+      if (row.time <= time) is_serving = row.is_serving;
+    });
+    return is_serving;
+  });
+} catch (const InputError&) {
+  return true;
 }
 
 /// `recorded_start` is that of the first window, and `recorded_end` that of any machine's history.
@@ -38,7 +55,8 @@ void add_recording_gaps(const fs::path& directory, const Segments& segments, Tim
       const std::uint64_t next = previous->get_following_number();
       if (previous->summary.session != segment.summary.session) {
         add_gap({directory, previous->summary.end, start, describe_gap_cause(next, segment.number),
-                 has_terminals || next != segment.number},
+                 next != segment.number || has_serving_host(*previous, previous->summary.end) ||
+                     has_serving_host(segment, start)},
                 {previous, &segment});
       }
     } else if (segment.number != numbers.front()) {
@@ -62,7 +80,7 @@ void add_recording_gaps(const fs::path& directory, const Segments& segments, Tim
   add_gap({directory, end, infinite_time,
            has_open_segment ? fmt::format("segment {} is still open, or was open at a crash", next)
                             : "the machine was stopped",
-           has_terminals && ends_early},
+           has_terminals && ends_early && has_serving_host(*previous, end)},
           {previous});
 }
 

@@ -45,6 +45,7 @@ ClusterState describe_cluster(const std::filesystem::path& directory, json selec
   selection["command"] = "describe";
   selection["metrics"] = {"active_gateway",
                           "admitted_users",
+                          "assignment",
                           "clock_synchronized",
                           "clock_unconfirmed",
                           "committed_minimums",
@@ -69,6 +70,7 @@ ClusterState describe_cluster(const std::filesystem::path& directory, json selec
                           "served_users",
                           "serving",
                           "shortfalls_known",
+                          "standby",
                           "term",
                           "users_without_row",
                           "voting"};

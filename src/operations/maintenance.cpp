@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "operations/customer_hosts.hpp"
 #include "operations/replicas.hpp"
 #include "operations/restart_batches.hpp"
 
@@ -49,6 +50,8 @@ std::optional<std::string> find_dependency(const ClusterClient& client, const No
       return fmt::format("{} still has {} links", node.name, node.get_metric("links"));
     }
   }
+  if (const Nodes serving = filter_nodes(running, is_serving_instance); !serving.empty())
+    return "no standby has taken over from " + describe_nodes(serving);
   if (auto dependency = find_group_dependency(client, filter_replicas(running), drained_voters))
     return dependency;
   // A replica that is down can return, and is then needed beside a drained one.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "operations/customer_hosts.hpp"
 #include "operations/replicas.hpp"
 #include "operations/shortfalls.hpp"
 
@@ -238,6 +239,7 @@ Json summarize_status(const ClusterState& cluster) {
           {"hosts_without_new_key", cluster.hosts_without_new_key},
           {"host_differences", cluster.host_differences},
           {"shortfalls", summarize_shortfalls(cluster)},
+          {"customer_hosts", summarize_customer_hosts(nodes)},
           {"regions", std::move(regions)},
           {"registry", summarize_registry(nodes)}};
 }
@@ -262,6 +264,7 @@ std::string render_status(const Json& status) {
          render_list("Clock not confirmed", status["nodes_with_unconfirmed_clock"]) +
          render_list("Draining", status["nodes_draining"]) + render_list("Faults", faults) +
          render_list("Hosts without the new key", status["hosts_without_new_key"]) +
+         render_list("Taken over", list_takeovers(status["customer_hosts"])) +
          render_list("Differences", status["host_differences"]) +
          render_shortfalls(status["shortfalls"]) + "\n" + render_regions(status["regions"]) +
          render_registry(status["registry"]);

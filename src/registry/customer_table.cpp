@@ -91,6 +91,9 @@ Outcome CustomerTable::apply_operation(const wire::RegistryOperation& operation,
       if (wire::Customer row = operation.imported_row(); !rows_.contains(to_id<UserId>(row.user())))
         commit_row(row);
       break;
+    case wire::RegistryOperation::kAssignment:
+      raise_assignment(operation.assignment());
+      break;
     case wire::RegistryOperation::kDeclareNewCluster:
       is_new_cluster_ = true;
       break;
@@ -180,6 +183,11 @@ void CustomerTable::apply_restatement(const wire::RestateOperation& operation) {
   commit_row(*row);
 }
 
+void CustomerTable::raise_assignment(const wire::HostAssignment& assignment) {
+  Assignment& stored = assignments_[to_id<TerminalHostId>(assignment.host())];
+  stored = std::max(stored, assignment.assignment());
+}
+
 void CustomerTable::register_range(const wire::IdentifierRange& range) {
   wire::IdentifierRange& stored = ranges_.try_emplace(range.first_user(), range).first->second;
   stored.set_next_user(std::max(stored.next_user(), range.next_user()));
@@ -240,6 +248,11 @@ std::string CustomerTable::finish_snapshot() {
   }
   *remainder.add_term_ends() = cursor_;
   *remainder.mutable_outcomes() = outcomes_.encode_outcomes();
+  for (const auto& [host, assignment] : assignments_) {
+    wire::HostAssignment& entry = *remainder.add_assignments();
+    entry.set_host(to_index(host));
+    entry.set_assignment(assignment);
+  }
   remainder.set_is_new_cluster(is_new_cluster_);
   for (const auto& [name, revision] : released_names_) {
     wire::ReleasedName& released = *remainder.add_released_names();
@@ -267,6 +280,7 @@ wire::RegistrySnapshot CustomerTable::load_snapshot(std::string_view bytes) {
   }
   last_revisions_.erase(cursor_.term());
   outcomes_.decode_outcomes(snapshot.outcomes());
+  for (const wire::HostAssignment& entry : snapshot.assignments()) raise_assignment(entry);
   is_new_cluster_ = snapshot.is_new_cluster();
   for (const wire::ReleasedName& released : snapshot.released_names())
     released_names_[released.name()] = released.revision();

@@ -40,6 +40,11 @@ class CustomerTable {
   /// Returns the users that are refused, or await a decision.
   const boost::unordered_flat_set<UserId>& get_pending_users() const { return pending_users_; }
   bool contains_key(std::uint64_t key) const { return outcomes_.find_outcome(key).has_value(); }
+  Assignment get_assignment(TerminalHostId host) const {
+    return assignments_.contains(host) ? assignments_.at(host) : 0;
+  }
+  /// Exceeds the generations and assignments of a history that `recover` or `restore` discarded.
+  std::uint32_t get_min_generation() const;
   bool is_new_cluster() const { return is_new_cluster_; }
 
   /// Encodes a few more rows, and returns true if few remain.
@@ -56,8 +61,8 @@ class CustomerTable {
   Outcome find_target(const wire::ChangeOperation& operation, wire::Customer& row) const;
   void apply_decision(const wire::DecisionOperation& operation);
   void apply_restatement(const wire::RestateOperation& operation);
+  void raise_assignment(const wire::HostAssignment& assignment);
   void register_range(const wire::IdentifierRange& range);
-  std::uint32_t get_min_generation() const;
   /// Gives `row` the next revision and stores it, unless it is unchanged.
   void commit_row(wire::Customer& row);
   void store_row(const wire::Customer& row, std::uint64_t previous_revision);
@@ -67,6 +72,7 @@ class CustomerTable {
   customer::CustomerRows rows_;
   std::map<TerminalHostId, Feed> feeds_;
   RangeMap ranges_;
+  std::map<TerminalHostId, Assignment> assignments_;
   boost::unordered_flat_set<UserId> pending_users_;
   OutcomeCache outcomes_;
   /// With the revision of their release, until that is visible. Another terminal can take one only

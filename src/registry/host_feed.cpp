@@ -20,37 +20,49 @@ void run_due_actions(Actions& actions, std::uint64_t limit) {
 
 bool HostFeed::handle_poll(const rpc::Ticket& ticket, const wire::FeedPoll& poll) {
   const Network& network = environment_.network;
-  const std::uint32_t index = ticket.caller.index;
+  const TerminalHostId id = get_host_id(ticket.caller);
+  const std::uint32_t index = to_index(id);
   const auto is_valid = [&](const wire::IdentifierRange& range) {
     return network.get_first_user(index) <= range.first_user() &&
            range.first_user() <= range.next_user() && range.next_user() <= range.end_user() &&
            range.end_user() <= network.get_first_user(index + 1);
   };
-  if (!std::ranges::all_of(poll.ranges(), is_valid)) return false;
-  const auto id = to_id<TerminalHostId>(index);
-  Host& host = hosts_[id];
+  if (!std::ranges::all_of(poll.ranges(), is_valid) ||
+      get_assigned_index(poll.started_assignment()) >= network.get_instance_count(id)) {
+    return false;
+  }
+  started_assignments_[id] = std::max(started_assignments_[id], poll.started_assignment());
+  Host& host = hosts_[ticket.caller];
+  if (environment_.get_time() >= host.poll_time + host_silence_timeout) host.ready_time.reset();
   if (host.ticket) environment_.endpoint.reject_call(*host.ticket);
   host.ticket = ticket;
   host.poll_time = environment_.get_time();
+  host.is_standby = poll.is_standby();
+  host.is_draining = poll.is_draining();
   host.is_overloaded = poll.is_overloaded();
   host.is_cache_damaged = poll.is_cache_damaged();
   host.cursor =
       environment_.table.contains_cursor(poll.cursor()) ? poll.cursor() : wire::FeedCursor();
-  environment_.unacknowledged_changes.acknowledge_changes(id, host.cursor.revision());
-  register_ranges(id, poll);
+  environment_.unacknowledged_changes.acknowledge_changes(ticket.caller, host.cursor.revision());
+  register_ranges(ticket.caller, poll);
   return true;
 }
 
-void HostFeed::register_ranges(TerminalHostId id, const wire::FeedPoll& poll) {
+void HostFeed::register_ranges(NodeAddress instance, const wire::FeedPoll& poll) {
   const CustomerTable& table = environment_.table;
-  Host& host = hosts_.at(id);
+  Host& host = hosts_.at(instance);
   host.has_ranges = std::ranges::all_of(poll.ranges(), [&](const wire::IdentifierRange& range) {
     return table.find_range(range.first_user()) != nullptr;
   });
   if (!host.has_ranges && !table.is_new_cluster() && poll.is_cache_damaged()) return;
+  // Only instance 0 can have terminals to import.
+  if (!host.has_ranges && !table.is_new_cluster() && poll.cursor().term() == 0 &&
+      get_instance_index(instance) > 0)
+    return;
   // A host with a cursor was imported by a history that `recover` has discarded.
   if (!host.has_ranges && !table.is_new_cluster() && poll.cursor().term() == 0)
-    return importer_.start_import(id, {poll.ranges().begin(), poll.ranges().end()});
+    return importer_.start_import(get_host_id(instance),
+                                  {poll.ranges().begin(), poll.ranges().end()});
   if (host.is_registering_range) return;
   for (const wire::IdentifierRange& range : poll.ranges()) {
     const wire::IdentifierRange* const stored = table.find_range(range.first_user());
@@ -71,13 +83,26 @@ bool HostFeed::has_unimported_host() const {
        index < network.get_terminal_host_count(); ++index) {
     if (!table.find_range(network.get_first_user(index))) return true;
   }
-  return std::ranges::any_of(hosts_, [](const auto& entry) { return !entry.second.has_ranges; });
+  return std::ranges::any_of(hosts_, [](const auto& entry) {
+    return get_instance_index(entry.first) == 0 && !entry.second.has_ranges;
+  });
 }
 
 bool HostFeed::is_responsive(TerminalHostId host) const {
-  const auto found = hosts_.find(host);
+  const auto found = hosts_.find(get_assigned_instance(host));
   return found != hosts_.end() &&
          environment_.get_time() < found->second.poll_time + host_silence_timeout;
+}
+
+InstanceStatus HostFeed::get_instance_status(NodeAddress instance) const {
+  // A poll that waits in this leader's queue must not count as silence.
+  const Time now = environment_.get_time() - environment_.context.get_input_delay();
+  const auto found = hosts_.find(instance);
+  if (found == hosts_.end()) return {.silence = now - start_time_};
+  const Host& host = found->second;
+  const bool is_ready = host.ready_time && now < host.poll_time + host_silence_timeout;
+  return {now - host.poll_time, is_ready ? host.poll_time - *host.ready_time : Duration::zero(),
+          host.is_draining};
 }
 
 void HostFeed::wait_until_visible(std::function<void()> action) {
@@ -101,8 +126,11 @@ void HostFeed::answer_poll(TerminalHostId id, Host& host, Time now) {
   const CustomerTable& table = environment_.table;
   const CustomerTable::Feed& feed = table.get_feed(id);
   auto next = feed.upper_bound(host.cursor.revision());
-  const bool is_confirmed = confirmed_time_ >= host.poll_time - customer::max_confirmation_age;
-  const bool needs_immediate_reply = next != feed.end() || (is_confirmed && host.lease_end <= now);
+  const bool may_grant_lease =
+      !host.is_standby && confirmed_time_ >= host.poll_time - customer::max_confirmation_age;
+  const bool needs_immediate_reply = next != feed.end() ||
+                                     (may_grant_lease && host.lease_end <= now) ||
+                                     host.sent_assignment != table.get_assignment(id);
   if (now < host.poll_time + customer::max_poll_wait && !(host.has_ranges && needs_immediate_reply))
     return;
 
@@ -113,8 +141,11 @@ void HostFeed::answer_poll(TerminalHostId id, Host& host, Time now) {
       page.add_rows()->assign(table.get_rows().get_encoded_row(next->second));
     page.set_is_complete(next == feed.end());
     if (!page.is_complete()) page.mutable_cursor()->set_revision(std::prev(next)->first);
-    page.set_grants_read_lease(page.is_complete() && is_confirmed);
+    page.set_grants_read_lease(page.is_complete() && may_grant_lease);
     if (page.grants_read_lease()) host.lease_end = host.poll_time + customer::read_lease_duration;
+    if (page.is_complete() && !host.ready_time) host.ready_time = now;
+    page.set_committed_assignment(host.sent_assignment = table.get_assignment(id));
+    page.set_started_assignment(get_started_assignment(id));
   }
   environment_.endpoint.send_reply(*std::exchange(host.ticket, std::nullopt),
                                    page.SerializeAsString());
@@ -123,12 +154,12 @@ void HostFeed::answer_poll(TerminalHostId id, Host& host, Time now) {
 void HostFeed::update_hosts() {
   const Time now = environment_.get_time();
   update_confirmation(now);
-  for (auto& [id, host] : hosts_) {
-    if (host.ticket) answer_poll(id, host, now);
+  for (auto& [instance, host] : hosts_) {
+    if (host.ticket) answer_poll(get_host_id(instance), host, now);
   }
-  const auto may_have_lease = [&](TerminalHostId id) {
+  const auto may_have_lease = [&](NodeAddress instance) {
     return now < start_time_ + customer::max_lease_overlap ||
-           (hosts_.contains(id) && now < hosts_.at(id).lease_end);
+           (hosts_.contains(instance) && now < hosts_.at(instance).lease_end);
   };
   // A host that gets a new lease also gets every row, so the result never needs to fall.
   visible_revision_ = std::max(

@@ -6,11 +6,13 @@
 
 #include "registry/importer.hpp"
 #include "registry/proposal_queue.hpp"
+#include "registry/takeover_policy.hpp"
 
 namespace skylease::registry {
 
-/// Sends each terminal host its changed rows, and grants the read leases. A revision is *visible*
-/// once no host that has a lease can lack it; nothing outside the registry learns of it earlier.
+/// Sends each instance of a terminal host its changed rows, and grants the read leases. A revision
+/// is *visible* once no host that has a lease can lack it; nothing outside the registry learns of
+/// it earlier.
 class HostFeed {
  public:
   HostFeed(const Environment& environment, ProposalQueue& proposals, Importer& importer)
@@ -26,17 +28,21 @@ class HostFeed {
   void update_hosts();
 
   std::uint64_t get_visible_revision() const { return visible_revision_; }
-  /// True if the host has polled within the last second, and so has stated the identifiers that it
-  /// knows.
+  /// True if the host's assigned instance has polled within the last second, and so has stated the
+  /// identifiers that it knows.
   bool is_responsive(TerminalHostId host) const;
   /// True while a host can have terminals, and so names, that the table lacks.
   bool has_unimported_host() const;
   bool is_cache_damaged(TerminalHostId host) const {
-    return hosts_.contains(host) && hosts_.at(host).is_cache_damaged;
+    return hosts_.contains(to_address(host)) && hosts_.at(to_address(host)).is_cache_damaged;
   }
   bool is_overloaded(TerminalHostId host) const {
-    return is_responsive(host) && hosts_.at(host).is_overloaded;
+    return is_responsive(host) && hosts_.at(get_assigned_instance(host)).is_overloaded;
   }
+  Assignment get_started_assignment(TerminalHostId host) const {
+    return started_assignments_.contains(host) ? started_assignments_.at(host) : 0;
+  }
+  InstanceStatus get_instance_status(NodeAddress instance) const;
 
  private:
   struct Host {
@@ -44,6 +50,10 @@ class HostFeed {
     wire::FeedCursor cursor;
     Time poll_time{};
     Time lease_end = Time::min();
+    std::optional<Time> ready_time;  ///< Of the first complete page since a gap in its polls.
+    Assignment sent_assignment = 0;
+    bool is_standby = false;
+    bool is_draining = false;
     bool has_ranges = false;
     bool is_overloaded = false;
     bool is_cache_damaged = false;
@@ -53,7 +63,10 @@ class HostFeed {
   template <typename Key>
   using Actions = std::deque<std::pair<Key, std::function<void()>>>;
 
-  void register_ranges(TerminalHostId id, const wire::FeedPoll& poll);
+  NodeAddress get_assigned_instance(TerminalHostId host) const {
+    return get_assigned_address(host, environment_.table.get_assignment(host));
+  }
+  void register_ranges(NodeAddress instance, const wire::FeedPoll& poll);
   void update_confirmation(Time now);
   void answer_poll(TerminalHostId id, Host& host, Time now);
 
@@ -61,7 +74,8 @@ class HostFeed {
   ProposalQueue& proposals_;
   Importer& importer_;
   Time start_time_ = environment_.get_time();
-  std::map<TerminalHostId, Host> hosts_;
+  std::map<NodeAddress, Host> hosts_;  ///< By instance.
+  std::map<TerminalHostId, Assignment> started_assignments_;
   std::uint64_t visible_revision_ = 0;
   Actions<std::uint64_t> visibility_actions_;    ///< By revision.
   Actions<std::uint64_t> confirmation_actions_;  ///< By round.

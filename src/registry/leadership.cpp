@@ -27,8 +27,7 @@ bool Leadership::handle_call(const rpc::Ticket& ticket, const wire::RegistryCall
   if (ticket.caller.role != Role::terminal_host) return false;
   if (call.has_poll()) return feed_.handle_poll(ticket, call.poll());
   for (const wire::MeasuredRequest& request : call.measured().requests()) {
-    if (!driver_.handle_measured_request(to_id<TerminalHostId>(ticket.caller.index), request))
-      return false;
+    if (!driver_.handle_measured_request(get_host_id(ticket.caller), request)) return false;
   }
   environment_.endpoint.send_reply(ticket, {});
   return true;
@@ -45,6 +44,7 @@ void Leadership::handle_timer() {
   if (is_serving()) {
     specification_.handle_timer();
     feed_.update_hosts();
+    takeovers_.handle_timer();
     importer_.handle_timer();
     auditor_.handle_timer();
     driver_.handle_timer();

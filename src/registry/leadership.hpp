@@ -4,6 +4,7 @@
 #include "registry/ledger_auditor.hpp"
 #include "registry/query_service.hpp"
 #include "registry/specification_service.hpp"
+#include "registry/takeover_service.hpp"
 
 namespace skylease::registry {
 
@@ -36,6 +37,7 @@ class Leadership {
   RegionClients regions_{environment_};
   Importer importer_{environment_, proposals_, regions_};
   HostFeed feed_{environment_, proposals_, importer_};
+  TakeoverService takeovers_{environment_, proposals_, feed_};
   QueryService queries_{environment_, proposals_, feed_};
   BottleneckTable bottlenecks_;
   RequestDriver driver_{environment_, proposals_, feed_, regions_, bottlenecks_};

@@ -146,9 +146,17 @@ void RegistryNode::apply_entry(std::string_view entry) {
   });
 }
 
+void RegistryNode::add_unacknowledged_changes(UserId user, std::uint64_t first_revision,
+                                              std::uint64_t last_revision) {
+  const TerminalHostId host = network_.get_terminal_host(user);
+  for (std::uint32_t index = 0; index < network_.get_instance_count(host); ++index) {
+    unacknowledged_changes_.add_changes(get_instance_address(host, index), first_revision,
+                                        last_revision, context_.get_time());
+  }
+}
+
 void RegistryNode::handle_row(const wire::Customer& row) {
-  unacknowledged_changes_.add_changes(network_.get_terminal_host(to_id<UserId>(row.user())),
-                                      row.revision(), row.revision(), context_.get_time());
+  add_unacknowledged_changes(to_id<UserId>(row.user()), row.revision(), row.revision());
   if (leadership_) leadership_->handle_row(row);
 }
 
@@ -169,8 +177,7 @@ void RegistryNode::load_snapshot(std::string_view snapshot) {
   for (const wire::ChargeChanges& changes : tables.charges()) charges_.apply_changes(changes);
   specification_.load_snapshot(tables.specification());
   for (const std::uint32_t first_user : std::views::keys(table_.get_ranges())) {
-    unacknowledged_changes_.add_changes(network_.get_terminal_host(to_id<UserId>(first_user)), 1,
-                                        table_.get_cursor().revision(), context_.get_time());
+    add_unacknowledged_changes(to_id<UserId>(first_user), 1, table_.get_cursor().revision());
   }
 }
 

@@ -45,6 +45,8 @@ class RegistryNode final : public Node, private raft::Host {
   void load_snapshot(std::string_view snapshot) override;
 
   CustomerTable make_table();
+  void add_unacknowledged_changes(UserId user, std::uint64_t first_revision,
+                                  std::uint64_t last_revision);
   void handle_row(const wire::Customer& row);
   void handle_call(const rpc::Ticket& ticket, const std::string& request);
   void end_outdated_leadership();

@@ -9,20 +9,20 @@
 
 namespace skylease::registry {
 
-/// The committed changes that a terminal host can still omit from a read, because it has a read
-/// lease and has not acknowledged them. Every replica keeps them, so that a new leader knows which
-/// hosts matter.
+/// The committed changes that an instance of a terminal host can still omit from a read, because it
+/// has a read lease and has not acknowledged them. Every replica keeps them, so that a new leader
+/// knows which hosts matter.
 class UnacknowledgedChanges {
  public:
   /// The host can lack any of the revisions from `first_revision` to `last_revision`.
-  void add_changes(TerminalHostId host, std::uint64_t first_revision, std::uint64_t last_revision,
+  void add_changes(NodeAddress host, std::uint64_t first_revision, std::uint64_t last_revision,
                    Time now) {
     std::deque<Interval>& intervals = hosts_[host];
     remove_expired(intervals, now);
     intervals.push_back({first_revision, last_revision, now + customer::max_lease_overlap});
   }
 
-  void acknowledge_changes(TerminalHostId host, std::uint64_t revision) {
+  void acknowledge_changes(NodeAddress host, std::uint64_t revision) {
     std::deque<Interval>& intervals = hosts_[host];
     while (!intervals.empty() && intervals.front().last_revision <= revision) intervals.pop_front();
   }
@@ -51,7 +51,7 @@ class UnacknowledgedChanges {
     while (!intervals.empty() && intervals.front().expiry <= now) intervals.pop_front();
   }
 
-  std::map<TerminalHostId, std::deque<Interval>> hosts_;
+  std::map<NodeAddress, std::deque<Interval>> hosts_;
 };
 
 }  // namespace skylease::registry

@@ -18,6 +18,12 @@ std::string choose_population_name(const Scenario& scenario) {
   return name;
 }
 
+std::uint32_t count_terminal_machines(const Scenario& scenario) {
+  return std::ranges::count_if(scenario.hosts, [](const HostSpec& host) {
+    return std::ranges::count(host.roles, Role::terminal_host) > 0;
+  });
+}
+
 }  // namespace
 
 std::uint32_t get_customer_host_count(const Scenario& scenario) {
@@ -25,9 +31,12 @@ std::uint32_t get_customer_host_count(const Scenario& scenario) {
 }
 
 std::uint32_t get_default_customer_host_count(const Scenario& scenario) {
-  return std::max<std::uint32_t>(2, std::ranges::count_if(scenario.hosts, [](const HostSpec& host) {
-                                   return std::ranges::count(host.roles, Role::terminal_host) > 0;
-                                 }));
+  return std::max(2U, count_terminal_machines(scenario));
+}
+
+std::uint32_t get_standby_count(const Scenario& scenario) {
+  if (get_customer_host_count(scenario) == 0) return 0;
+  return std::clamp(count_terminal_machines(scenario), 1U, max_standby_count + 1) - 1;
 }
 
 std::uint32_t get_api_agent_count(const Scenario& scenario) {

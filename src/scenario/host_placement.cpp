@@ -16,7 +16,7 @@ bool takes_node(const HostSpec& host, std::span<const LayoutChange> changes, con
   bool is_taken = false;
   for (const LayoutChange& change : changes) {
     const bool precedes_node = node.role == Role::terminal_host
-                                   ? change.terminal_host_count <= node.index
+                                   ? change.terminal_host_count <= to_index(get_host_id(node))
                                    : change.network_revision < get_node_revision(network, node);
     if (precedes_node && change.action != LayoutAction::move && change.host == host.name)
       is_taken = std::ranges::count(change.roles, node.role) > 0;
@@ -67,6 +67,8 @@ std::size_t find_node_host(const Scenario& scenario, const Network& network, Nod
     throw InputError(fmt::format("{}: no [[hosts]] entry has the role and zone of {}",
                                  scenario.name, get_node_name(network, address)));
   }
+  if (address.role == Role::terminal_host)
+    return hosts[(to_index(get_host_id(address)) + get_instance_index(address)) % hosts.size()];
   if (!replica) return hosts[address.index % hosts.size()];
   // This separates the replicas of a region, and also spreads the first leaders, which have rank 0.
   const std::size_t rank =

@@ -99,7 +99,8 @@ Network make_network(const Scenario& scenario, const World& world) {
                                    .max_users_per_host = scenario.run.users_per_host,
                                    .revision = scenario.revision,
                                    .customer_host_count = get_customer_host_count(scenario),
-                                   .api_agent_count = get_api_agent_count(scenario)},
+                                   .api_agent_count = get_api_agent_count(scenario),
+                                   .standby_count = get_standby_count(scenario)},
                                   scenario.tunables);
   for (std::size_t index = 0; index < scenario.changes.size(); ++index) {
     apply_layout_change(scenario, index, network);

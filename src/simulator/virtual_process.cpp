@@ -147,8 +147,9 @@ void VirtualProcess::execute_command(const FaultCommand& command, Time now) {
   switch (command.operation) {
     case FaultCommand::Operation::kill:
       if (auto* host = dynamic_cast<TerminalHost*>(node_.get())) {
-        history_.record_crash(*host, terminal::get_host_users(environment_.network, address_.index),
-                              std::max(now, busy_end_));
+        history_.record_crash(
+            *host, terminal::get_host_users(environment_.network, to_index(get_host_id(address_))),
+            std::max(now, busy_end_));
       }
       kill_node();
       break;

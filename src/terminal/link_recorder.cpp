@@ -76,14 +76,20 @@ void LinkRecorder::record_lapses(Terminal& terminal) const {
   }
 }
 
-void LinkRecorder::record_open_links(Terminal& terminal) const {
+void LinkRecorder::record_open_links(Terminal& terminal, bool is_taken_over) const {
   // Recording marks a version as recorded, so it works on a copy.
   for (Link link : terminal.links) {
     record_discarded_renewal(terminal, link, std::numeric_limits<Epoch>::max());
     if (!link.held) continue;
     close_grant(link, std::numeric_limits<Epoch>::max());
-    context_.get_history().add_record(
-        LinkRecord{.start = link.start, .user = terminal.user, .access_node = link.node});
+    LinkRecord record{.start = link.start, .user = terminal.user, .access_node = link.node};
+    if (is_taken_over) {
+      record.end = std::max(link.start, context_.get_time());
+      if (link.has_units())
+        record.end = std::max(record.end, get_epoch_start(nodes_.get_expiry_epoch(link)));
+      record.end_reason = LinkEndReason::takeover;
+    }
+    context_.get_history().add_record(record);
   }
 }
 

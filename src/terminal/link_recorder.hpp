@@ -21,7 +21,7 @@ class LinkRecorder {
   /// Ends a grant row at each lapse that interrupted a right of the terminal.
   void record_lapses(Terminal& terminal) const;
   /// Records the rows that are open when recording stops.
-  void record_open_links(Terminal& terminal) const;
+  void record_open_links(Terminal& terminal, bool is_taken_over = false) const;
 
  private:
   void close_rows(Link& link, Epoch end_epoch) const;

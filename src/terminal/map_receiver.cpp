@@ -114,7 +114,7 @@ bool MapReceiver::select_session(Session& session, const wire::MapSegment& segme
 }
 
 Time MapReceiver::get_resynchronization_time() const {
-  return get_end_of_maps(get_epoch_start(restart_epoch_ + max_map_lead_epochs));
+  return get_end_of_maps(get_epoch_start(clock_.get_current_epoch() + max_map_lead_epochs));
 }
 
 /// A map that waited in this host's queue still shows that its node served.

@@ -46,7 +46,7 @@ class MapReceiver {
   /// Rejects the sessions that an earlier incarnation of this host can have joined.
   /// Returns when the maps after a restart have shown the links that the terminals still have.
   Time get_resynchronization_time() const;
-  void note_restart() { restart_epoch_ = clock_.get_current_epoch(); }
+  void note_restart(Epoch epoch) { restart_epoch_ = epoch; }
   /// Treats no map as missing before `time`.
   void postpone_detection(Time time) { detection_start_ = std::max(detection_start_, time); }
   std::uint64_t get_late_map_count() const { return late_map_count_; }

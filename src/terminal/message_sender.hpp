@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/host_instances.hpp"
 #include "core/node.hpp"
 #include "protocol/messages.pb.h"
 
@@ -10,14 +11,20 @@ class MessageSender {
  public:
   MessageSender(NodeContext& context, NodeAddress address) : context_(context), address_(address) {}
 
-  std::uint32_t get_host_index() const { return address_.index; }
+  std::uint32_t get_host_index() const { return to_index(get_host_id(address_)); }
+  void set_assignment(Assignment assignment) {
+    wire::Message message;
+    message.set_assignment(assignment);
+    suffix_ = message.SerializeAsString();
+  }
   void send_message(AccessNodeId node, const wire::Message& message) const {
-    context_.send_message({address_, to_address(node)}, message.SerializeAsString());
+    context_.send_message({address_, to_address(node)}, message.SerializeAsString() + suffix_);
   }
 
  private:
   NodeContext& context_;
   NodeAddress address_;
+  std::string suffix_;  ///< The encoded assignment, which merges into any message.
 };
 
 }  // namespace skylease::terminal

@@ -59,9 +59,9 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
       clock_(context),
       sender_(context, options.address),
       congestion_(clock_, options.tunables.load_limits),
-      reviews_(get_initial_users(network, options.address.index), clock_.get_time()),
-      terminals_(get_initial_users(network, options.address.index),
-                 get_host_users(network, options.address.index).user_count, radio, reviews_),
+      reviews_(get_initial_users(network, sender_.get_host_index()), clock_.get_time()),
+      terminals_(get_initial_users(network, sender_.get_host_index()),
+                 get_host_users(network, sender_.get_host_index()).user_count, radio, reviews_),
       nodes_(network.get_access_node_count()),
       assessor_(clock_, radio, nodes_),
       recorder_(context, nodes_),
@@ -399,6 +399,14 @@ void TerminalGroup::handle_stop() {
   record_closing_rows();
 }
 
+void TerminalGroup::record_takeover() {
+  read_clock();
+  for (Terminal& terminal : terminals_.get_terminals()) {
+    links_.drop_unusable_links(terminal);
+    recorder_.record_open_links(terminal, /*is_taken_over=*/true);
+  }
+}
+
 void TerminalGroup::restore_admission(const wire::StoredAdmission& row) {
   const AdmissionState admission = decode_admission(row, network_, terminals_.get_users());
   terminals_.get_terminal(to_id<UserId>(row.user())).admission = admission;
@@ -417,9 +425,9 @@ void TerminalGroup::assume_request(UserId user, const ServiceTerms& terms, TileI
   admission.is_bound |= admission.phase != Phase::released;
 }
 
-void TerminalGroup::complete_restart() {
+void TerminalGroup::complete_restart(std::optional<Time> process_start) {
   read_clock();
-  maps_.note_restart();
+  maps_.note_restart(get_epoch(process_start.value_or(clock_.get_time())));
   survey_.suspend_until(maps_.get_resynchronization_time());
   for (Terminal& terminal : terminals_.get_terminals()) {
     admissions_.resume_terminal(terminal);

@@ -106,7 +106,15 @@ class TerminalGroup : public Node {
   /// its latest, and `has_changed` states that it can have requested others before.
   void assume_request(UserId user, const ServiceTerms& terms, TileId tile,
                       bool has_changed = false);
-  void complete_restart();
+  /// An earlier process can have acknowledged grant maps until `process_start`, by default now.
+  void complete_restart(std::optional<Time> process_start = std::nullopt);
+
+  // These are for an instance of a host with standbys. See docs/takeover.md.
+  void set_assignment(Assignment assignment) { sender_.set_assignment(assignment); }
+  /// Orders the later reports after all that another instance has sent so far.
+  void advance_report_version() { uplink_.advance_batch_id(); }
+  /// Records that the links end when their grants expire. No other call may follow.
+  void record_takeover();
 
   /// Records the held links and grants as if the recording ended here, and changes no state.
   void record_closing_rows();

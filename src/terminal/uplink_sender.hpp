@@ -37,6 +37,10 @@ class UplinkSender {
         sender_(sender),
         router_(std::move(router)) {}
 
+  void advance_batch_id() {
+    last_batch_id_ =
+        std::max<std::uint64_t>(last_batch_id_, std::max(clock_.get_time(), 0us).count());
+  }
   /// Queues the terminal if a request or report is due, or schedules a review for when one is.
   void schedule_transmission(Terminal& terminal);
   /// Sends the request or release of `terminal` at `time`, without waiting for a review.

@@ -88,22 +88,33 @@ void ExternalTerminals::cache_row(Customer row) {
   store_row(row);
 }
 
-void ExternalTerminals::start_terminals() {
+void ExternalTerminals::start_terminals(Time process_start, bool is_takeover) {
   std::vector<UserId> users;
   visit_rows([&](const Customer& row) {
     const auto user = to_id<UserId>(row.user());
     terminals_.get_change_tracker().mark_changed(user);
-    if (!is_recorded(row)) return remove_vehicle(user);
+    if (!is_recorded(row)) {
+      if (is_takeover) {
+        context_.get_history().add_record(AdmissionRecord{.time = context_.get_record_time(),
+                                                          .user = user,
+                                                          .sequence = row.generation(),
+                                                          .event = AdmissionEvent::released});
+      }
+      return remove_vehicle(user);
+    }
     if (row.is_deleted()) deleted_users_.push_back(user);
     users.push_back(user);
     terminals_.manage_admission(user);
     record_terminal(row);
     if (!row.name().empty()) context_.get_history().add_name({user, row.name()});
   });
-  terminals_.complete_restart();
+  terminals_.complete_restart(process_start);
   for (const UserId user : users) {
     const Customer row = *cache_.get_rows().find_row(user);
-    apply_release(row);
+    // A terminal without a stored admission has nothing that an earlier release would end.
+    if (terminals_.get_terminal(user).admission.phase != terminal::Phase::inactive ||
+        row.release_generation() == row.generation())
+      apply_release(row);
     apply_admission(row);
   }
 }

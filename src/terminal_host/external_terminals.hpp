@@ -28,8 +28,9 @@ class ExternalTerminals {
   /// Stores a changed row before `start_terminals`.
   void cache_row(wire::Customer row);
   /// Starts the terminals of all cached rows, whose admissions were restored, and completes the
-  /// restart of the group.
-  void start_terminals();
+  /// restart of the group. `is_takeover` also records the release of each deleted customer, whom
+  /// another instance can have served until now.
+  void start_terminals(Time process_start, bool is_takeover);
   /// Stores a changed row, and makes its terminal follow it.
   void apply_row(wire::Customer row);
   /// Call for each request that a terminal forwards.

@@ -28,6 +28,7 @@ class QueryResponder {
 
   void handle_query(const wire::HostQuery& query, AnswerHandler handler);
   void answer_waiting_queries();
+  auto take_waiting_queries() { return std::exchange(waiting_queries_, {}); }
   void handle_timer();
 
  private:

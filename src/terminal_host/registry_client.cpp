@@ -15,19 +15,22 @@ constexpr std::size_t max_unsent_request_count = 100'000;
 
 RegistryClient::RegistryClient(const Network& network, rpc::Endpoint& endpoint,
                                std::vector<terminal::UserRange> ranges, CustomerCache& cache,
-                               const terminal::TerminalGroup& terminals, RowHandler row_handler)
+                               AssignmentTracker& assignments, PollAnnotator annotator,
+                               RowHandler row_handler)
     : endpoint_(endpoint),
       registry_(endpoint, [&network] { return customer::list_registry_members(network); }),
       ranges_(std::move(ranges)),
       cache_(cache),
-      terminals_(terminals),
+      assignments_(assignments),
+      annotator_(std::move(annotator)),
       row_handler_(std::move(row_handler)) {}
 
 void RegistryClient::start_poll() {
   wire::RegistryCall call;
   wire::FeedPoll& poll = *call.mutable_poll();
   *poll.mutable_cursor() = cache_.get_cursor();
-  poll.set_is_overloaded(terminals_.is_overloaded());
+  annotator_(poll);
+  poll.set_started_assignment(assignments_.get_started_assignment());
   poll.set_is_cache_damaged(is_cache_damaged_);
   for (const auto& [first_user, user_count] : ranges_) {
     wire::IdentifierRange& range = *poll.add_ranges();
@@ -49,6 +52,8 @@ void RegistryClient::handle_page(const wire::FeedPage& page, Time poll_time) {
   // The next poll acknowledges revisions whose rows can be on later pages.
   if (!page.is_complete()) lease_end_ = std::min(lease_end_, endpoint_.get_time());
   if (awaits_import_) return;
+  assignments_.observe_started_assignment(page.started_assignment());
+  assignments_.observe_committed_assignment(page.committed_assignment());
   const auto is_own_user = [this](std::uint32_t user) {
     return std::ranges::any_of(ranges_, [user](const terminal::UserRange& range) {
       return user - range.first_user < range.user_count;

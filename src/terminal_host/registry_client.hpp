@@ -4,6 +4,7 @@
 
 #include "rpc/leader_client.hpp"
 #include "terminal/terminal_group.hpp"
+#include "terminal_host/assignment_tracker.hpp"
 #include "terminal_host/customer_cache.hpp"
 
 namespace skylease::terminal_host {
@@ -14,14 +15,18 @@ class RegistryClient {
  public:
   /// Gets each changed row, and stores it in the cache.
   using RowHandler = std::function<void(wire::Customer)>;
+  /// Adds the state of the host to a poll.
+  using PollAnnotator = std::function<void(wire::FeedPoll&)>;
 
   /// `ranges` are the host's external users.
   RegistryClient(const Network& network, rpc::Endpoint& endpoint,
                  std::vector<terminal::UserRange> ranges, CustomerCache& cache,
-                 const terminal::TerminalGroup& terminals, RowHandler row_handler);
+                 AssignmentTracker& assignments, PollAnnotator annotator, RowHandler row_handler);
 
   /// Until then, the cache has every change that the registry has confirmed to anyone.
   Time get_lease_end() const { return lease_end_; }
+  /// Makes reads wait for a lease, as after a start. A standby has none.
+  void expect_lease() { lease_end_ = std::max(lease_end_, endpoint_.get_time()); }
   /// True once the cache has had every committed row.
   bool has_caught_up() const { return has_caught_up_; }
   /// True while the registry sends rows, or is about to.
@@ -42,7 +47,8 @@ class RegistryClient {
   rpc::LeaderClient registry_;
   std::vector<terminal::UserRange> ranges_;
   CustomerCache& cache_;
-  const terminal::TerminalGroup& terminals_;
+  AssignmentTracker& assignments_;
+  PollAnnotator annotator_;
   RowHandler row_handler_;
   std::deque<wire::MeasuredRequest> unsent_requests_;
   Time start_time_ = endpoint_.get_time();

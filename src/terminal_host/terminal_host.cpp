@@ -17,6 +17,8 @@ namespace {
 /// outdated row. It waits this long for the registry to answer, and at most `max_catch_up_time`.
 constexpr Duration registry_contact_timeout = 400ms;
 constexpr Duration max_catch_up_time = 5s;
+/// A superseded instance still applies the maps that access nodes sent before they learned of that.
+constexpr Duration stop_delay = epoch_duration;
 
 std::vector<terminal::UserRange> list_external_ranges(const World& world,
                                                       terminal::UserRange users) {
@@ -30,27 +32,43 @@ std::vector<terminal::UserRange> list_external_ranges(const World& world,
 
 }  // namespace
 
+/// The state that outlasts a change of the assignment.
+struct TerminalHost::Instance {
+  Instance(TerminalHost& host, const Network& network, const World& world,
+           const NodeOptions& start_options, NodeContext& context);
+
+  NodeOptions options;                 ///< Without the disk.
+  std::optional<World> initial_world;  ///< Only for a host with standbys.
+  Time start_time;
+  terminal_host::CustomerCache cache;
+  terminal_host::AssignmentTracker assignments;
+  rpc::Endpoint endpoint;
+  std::optional<terminal_host::RegistryClient> registry;  ///< Absent without external users.
+  /// The assignment that a restart continues, or that the host serves under. Absent for a standby.
+  std::optional<Assignment> assignment;
+  std::optional<Time> stop_time;  ///< Set once the served assignment is superseded.
+  bool is_draining = false;
+};
+
 struct TerminalHost::Components {
-  Components(TerminalHost& host, const Network& network, World initial_world,
-             const NodeOptions& options, NodeContext& context)
+  Components(Instance& instance, const Network& network, World initial_world, const DiskImage& disk,
+             NodeContext& context)
       : network(network),
         context(context),
         world(std::move(initial_world)),
-        users(terminal::get_host_users(network, options.address.index)),
-        radio(network, world, terminal::get_initial_users(network, options.address.index)),
-        terminals(network, radio, options, context),
-        generator(world, terminal::get_initial_users(network, options.address.index), terminals,
-                  context),
+        index(to_index(get_host_id(instance.options.address))),
+        users(terminal::get_host_users(network, index)),
+        cache(instance.cache),
+        endpoint(instance.endpoint),
+        registry(instance.registry),
+        radio(network, world, terminal::get_initial_users(network, index)),
+        terminals(network, radio, instance.options, context),
+        generator(world, terminal::get_initial_users(network, index), terminals, context),
         external_terminals(world, radio, users, terminals, cache, context),
-        store(users, terminals, cache, options.disk, context),
-        endpoint(context, options.address, std::bind_front(&TerminalHost::handle_call, &host)),
+        store(users, terminals, cache, disk, context),
         watcher(world, terminals, cache, external_terminals),
         lister(users, cache, watcher, context),
         responder(world, users, radio, terminals, watcher, lister, registry, context) {
-    if (auto ranges = list_external_ranges(world, users); !ranges.empty()) {
-      registry.emplace(network, endpoint, std::move(ranges), cache, terminals,
-                       std::bind_front(&TerminalHost::handle_row, &host));
-    }
     terminals.set_review_observer([this](const terminal::Terminal& terminal) {
       lister.detect_changes(terminal.user);
       external_terminals.handle_review(terminal);
@@ -72,15 +90,16 @@ struct TerminalHost::Components {
   const Network& network;
   NodeContext& context;
   World world;  ///< A copy, to which `external_terminals` adds positions.
+  std::uint32_t index;
   terminal::UserRange users;
+  terminal_host::CustomerCache& cache;
+  rpc::Endpoint& endpoint;
+  std::optional<terminal_host::RegistryClient>& registry;
   terminal_host::WorldRadio radio;
   terminal::TerminalGroup terminals;
   terminal_host::LoadGenerator generator;
-  terminal_host::CustomerCache cache;
   terminal_host::ExternalTerminals external_terminals;
   terminal_host::TerminalStore store;
-  rpc::Endpoint endpoint;
-  std::optional<terminal_host::RegistryClient> registry;  ///< Absent without external users.
   terminal_host::UserWatcher watcher;
   terminal_host::TerminalLister lister;
   terminal_host::QueryResponder responder;
@@ -88,22 +107,53 @@ struct TerminalHost::Components {
   Time next_cleanup_time = context.get_time();
 };
 
+TerminalHost::Instance::Instance(TerminalHost& host, const Network& network, const World& world,
+                                 const NodeOptions& start_options, NodeContext& context)
+    : options{start_options.address, start_options.tunables},
+      start_time(context.get_time()),
+      assignments(network, options.address, context),
+      endpoint(context, options.address, std::bind_front(&TerminalHost::handle_call, &host)) {
+  const TerminalHostId id = get_host_id(options.address);
+  if (network.has_standbys(id)) initial_world.emplace(world);
+  auto ranges = list_external_ranges(world, terminal::get_host_users(network, to_index(id)));
+  if (ranges.empty()) return;
+  const auto annotate_poll = [this, &host](wire::FeedPoll& poll) {
+    poll.set_is_overloaded(assignments.get_served_assignment() &&
+                           host.components_->terminals.is_overloaded());
+    poll.set_is_standby(!assignment);
+    poll.set_is_draining(is_draining);
+  };
+  registry.emplace(network, endpoint, std::move(ranges), cache, assignments, annotate_poll,
+                   std::bind_front(&TerminalHost::handle_row, &host));
+}
+
 TerminalHost::TerminalHost(const Network& network, const World& world, const NodeOptions& options,
                            NodeContext& context)
-    : components_(std::make_unique<Components>(*this, network, world, options, context)) {
-  if (!options.first_start) restore_state(options.disk);
+    : instance_(std::make_unique<Instance>(*this, network, world, options, context)),
+      components_(std::make_unique<Components>(*instance_, network, world, options.disk, context)) {
+  instance_->assignment = instance_->assignments.find_due_assignment();
+  if (!options.first_start) {
+    restore_state(options.disk);
+  } else if (instance_->assignment) {
+    instance_->assignments.start_serving(*instance_->assignment);
+  } else {
+    components_->catch_up_start = context.get_time();
+  }
+  if (!instance_->assignment) instance_->assignments.record_state();
 }
 
 TerminalHost::~TerminalHost() = default;
 
 void TerminalHost::handle_message(const Envelope& envelope, std::string_view payload) {
-  Components& host = *components_;
   if (envelope.source.role == Role::registry || envelope.source.role == Role::api_agent) {
-    host.endpoint.handle_message(envelope.source, payload);
+    instance_->endpoint.handle_message(envelope.source, payload);
+    follow_assignment();
     resume_if_due();
-    host.responder.answer_waiting_queries();
-  } else if (!host.catch_up_start) {
-    host.terminals.handle_message(envelope, payload);
+    components_->responder.answer_waiting_queries();
+  } else if (instance_->assignments.filter_message(envelope.source, payload)) {
+    components_->terminals.handle_message(envelope, payload);
+  } else {
+    follow_assignment();
   }
 }
 
@@ -125,7 +175,9 @@ void TerminalHost::handle_row(wire::Customer row) {
   const auto user = to_id<UserId>(row.user());
   const std::optional<wire::Customer> previous = host.cache.get_rows().find_row(user);
   const bool has_left_fleet = previous && previous->fleet() != row.fleet();
-  if (host.catch_up_start) {
+  // A superseded instance would date the moves that it has missed, and so the ranks, from now.
+  if (host.catch_up_start ||
+      instance_->assignments.find_due_assignment() != instance_->assignment) {
     host.external_terminals.cache_row(std::move(row));
   } else {
     host.external_terminals.apply_row(std::move(row));
@@ -135,27 +187,74 @@ void TerminalHost::handle_row(wire::Customer row) {
 
 void TerminalHost::resume_if_due() {
   Components& host = *components_;
-  if (!host.catch_up_start) return;
+  if (!host.catch_up_start || !instance_->assignment) return;
   if (host.registry && !host.registry->has_caught_up() &&
       host.context.get_time() <
           *host.catch_up_start +
               (host.registry->is_receiving_rows() ? max_catch_up_time : registry_contact_timeout)) {
     return;
   }
+  start_terminals(*instance_->assignment, host.context.get_time());
+}
+
+void TerminalHost::start_terminals(Assignment assignment, Time process_start) {
+  Components& host = *components_;
   host.catch_up_start.reset();
+  instance_->assignments.start_serving(assignment);
+  host.store.set_started_assignment(assignment);
+  host.terminals.set_assignment(assignment);
   host.generator.assume_earlier_requests();
-  host.external_terminals.start_terminals();
+  host.external_terminals.start_terminals(process_start, /*is_takeover=*/assignment > 0);
+}
+
+void TerminalHost::follow_assignment() {
+  Instance& instance = *instance_;
+  const std::optional<Assignment> due_assignment = instance.assignments.find_due_assignment();
+  if (due_assignment == instance.assignment) return;
+  const bool starts = due_assignment && instance.registry->has_caught_up();
+  if (!starts && !instance.assignment) return;
+  if (instance.assignments.get_served_assignment()) {
+    const Time now = components_->context.get_time();
+    if (!instance.stop_time) instance.stop_time = now + stop_delay;
+    if (!starts && now < *instance.stop_time) return;
+    instance.stop_time.reset();
+    components_->terminals.record_takeover();
+    instance.assignments.stop_serving();
+  }
+  instance.assignment = starts ? due_assignment : std::nullopt;
+  auto queries = components_->responder.take_waiting_queries();
+  replace_components();
+  if (starts) {
+    instance.registry->expect_lease();
+    start_terminals(*due_assignment, instance.start_time);
+  }
+  for (auto& [query, handler] : queries) handle_query(query, std::move(handler));
+}
+
+void TerminalHost::replace_components() {
+  NodeContext& context = components_->context;
+  const std::unique_ptr<Components> previous =
+      std::exchange(components_, std::make_unique<Components>(*instance_, components_->network,
+                                                              instance_->initial_world.value(),
+                                                              DiskImage(), context));
+  components_->store.continue_log(previous->store);
+  components_->store.set_started_assignment(instance_->assignments.get_started_assignment());
+  components_->catch_up_start = context.get_time();
+  load_cached_users();
 }
 
 void TerminalHost::handle_timer() {
+  instance_->endpoint.handle_timer();
+  follow_assignment();
   Components& host = *components_;
-  host.endpoint.handle_timer();
   resume_if_due();
+  instance_->assignments.handle_timer();
   if (!host.catch_up_start) {
+    if (instance_->initial_world) host.terminals.advance_report_version();
     host.generator.handle_timer();
     host.terminals.handle_timer();
-    host.store.save_if_due();
   }
+  if (!host.catch_up_start || !instance_->assignment) host.store.save_if_due();
   if (host.registry) host.registry->handle_timer();
   host.responder.handle_timer();
   if (!host.registry || host.context.get_time() < host.next_cleanup_time) return;
@@ -177,12 +276,15 @@ Time TerminalHost::get_next_timer() const {
                host.registry ? std::min(host.registry->get_next_timer(), host.next_cleanup_time)
                              : infinite_time);
   if (host.catch_up_start) return next_call;
-  return std::min({next_call, host.generator.get_next_timer(), host.terminals.get_next_timer()});
+  return std::min({next_call, instance_->assignments.get_next_timer(),
+                   host.generator.get_next_timer(), host.terminals.get_next_timer()});
 }
 
 void TerminalHost::handle_write_result(std::uint64_t write_id, bool succeeded) {
   components_->store.handle_write_result(write_id, succeeded);
 }
+
+void TerminalHost::set_draining(bool is_draining) { instance_->is_draining = is_draining; }
 
 void TerminalHost::handle_network_change() {
   components_->radio.handle_network_change();
@@ -197,7 +299,11 @@ void TerminalHost::handle_stop() {
 
 Metrics TerminalHost::get_metrics() const {
   Metrics metrics = components_->terminals.get_metrics();
-  metrics["catching_up"] = components_->catch_up_start.has_value();
+  metrics["catching_up"] = components_->catch_up_start && instance_->assignment;
+  if (instance_->initial_world) {
+    metrics["standby"] = !instance_->assignment;
+    metrics["assignment"] = static_cast<double>(instance_->assignments.get_started_assignment());
+  }
   return metrics;
 }
 
@@ -215,12 +321,13 @@ void TerminalHost::restore_state(const DiskImage& disk) {
   }
   host.store.set_revision(log.revision());
   host.cache.load_log(log);
-  const customer::CustomerRows& rows = host.cache.get_rows();
-  for (std::optional<UserId> user = rows.find_next_user(0, UINT32_MAX); user;
-       user = rows.find_next_user(to_index(*user) + 1, UINT32_MAX)) {
-    host.external_terminals.extend_users(to_index(*user));
-    host.lister.mark_changed(*user, /*may_have_left_fleet=*/true);
+  if (instance_->initial_world) {
+    instance_->assignments.observe_started_assignment(log.started_assignment());
+    host.store.set_started_assignment(log.started_assignment());
   }
+  instance_->assignment = instance_->assignments.find_due_assignment();
+  load_cached_users();
+  const customer::CustomerRows& rows = host.cache.get_rows();
   for (const wire::StoredAdmission& row : log.admissions()) {
     const auto user = to_id<UserId>(row.user());
     // A terminal that was freed after its deletion has no further row in the log.
@@ -232,6 +339,17 @@ void TerminalHost::restore_state(const DiskImage& disk) {
   resume_if_due();
 }
 
+void TerminalHost::load_cached_users() {
+  Components& host = *components_;
+  const customer::CustomerRows& rows = host.cache.get_rows();
+  for (std::optional<UserId> user = rows.find_next_user(0, UINT32_MAX); user;
+       user = rows.find_next_user(to_index(*user) + 1, UINT32_MAX)) {
+    host.external_terminals.extend_users(to_index(*user));
+    host.terminals.get_change_tracker().mark_changed(*user);
+    host.lister.mark_changed(*user, /*may_have_left_fleet=*/true);
+  }
+}
+
 Epoch TerminalHost::get_rank_epoch(UserId user) const {
   return components_->terminals.get_terminal(user).admission.get_rank_epoch();
 }
@@ -239,6 +357,7 @@ Epoch TerminalHost::get_rank_epoch(UserId user) const {
 void TerminalHost::record_closing_rows() { components_->terminals.record_closing_rows(); }
 
 void TerminalHost::record_opening_rows() {
+  instance_->assignments.record_state();
   if (components_->catch_up_start) return;
   components_->terminals.record_opening_rows();
   components_->external_terminals.record_opening_rows();
@@ -268,7 +387,19 @@ std::vector<std::uint32_t> TerminalHost::count_min_rate_users(std::size_t popula
 
 void TerminalHost::handle_query(const wire::HostQuery& query,
                                 terminal_host::AnswerHandler handler) {
-  components_->responder.handle_query(query, std::move(handler));
+  const Assignment assignment = instance_->assignments.get_started_assignment();
+  if (!instance_->assignment && !query.has_get_service_samples() && !query.has_list_problems()) {
+    wire::HostAnswer answer;
+    answer.set_assignment(assignment);
+    answer.set_is_standby(true);
+    answer.set_is_stale(true);
+    return handler(std::move(answer));
+  }
+  components_->responder.handle_query(
+      query, [assignment, handler = std::move(handler)](wire::HostAnswer answer) {
+        answer.set_assignment(assignment);
+        handler(std::move(answer));
+      });
 }
 
 }  // namespace skylease

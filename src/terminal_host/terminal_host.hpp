@@ -18,7 +18,7 @@ struct Ticket;
 }
 
 /// Runs the terminals of the host `options.address`, and drives them with the load and channel of
-/// `world`.
+/// `world`. A standby only keeps its customers' rows, until it is assigned the host.
 class TerminalHost : public Node {
  public:
   /// `network` and `context` must outlive the host. Unless `options.first_start`, it continues from
@@ -31,9 +31,11 @@ class TerminalHost : public Node {
   void handle_timer() override;
   Time get_next_timer() const override;
   void handle_write_result(std::uint64_t write_id, bool succeeded) override;
+  void set_draining(bool is_draining) override;
   void handle_network_change() override;
   void handle_stop() override;
-  /// Includes `admitted_users`, `refused_users`, `min_rate_users` and `min_rate_users_served`.
+  /// Includes `admitted_users`, `refused_users`, `min_rate_users` and `min_rate_users_served`. An
+  /// instance of a host with standbys also has `standby` and `assignment`.
   Metrics get_metrics() const override;
 
   Epoch get_rank_epoch(UserId user) const;
@@ -53,11 +55,18 @@ class TerminalHost : public Node {
 
  private:
   void restore_state(const DiskImage& disk);
+  void load_cached_users();
   void handle_call(const rpc::Ticket& ticket, const std::string& request);
   void handle_row(wire::Customer row);
   void resume_if_due();
+  void start_terminals(Assignment assignment, Time process_start);
+  void follow_assignment();
+  /// Frees all terminals, and keeps the rows.
+  void replace_components();
 
+  struct Instance;
   struct Components;
+  std::unique_ptr<Instance> instance_;
   std::unique_ptr<Components> components_;
 };
 

@@ -33,6 +33,13 @@ TerminalStore::TerminalStore(terminal::UserRange users, terminal::TerminalGroup&
   }
 }
 
+void TerminalStore::continue_log(const TerminalStore& previous) {
+  obsolete_file_names_ = previous.obsolete_file_names_;
+  revision_ = previous.revision_;
+  pending_write_count_ = previous.pending_write_count_;
+  keeps_damaged_log_ = previous.keeps_damaged_log_;
+}
+
 bool TerminalStore::needs_write() const {
   return changes_.has_unsaved_changes() && (!keeps_damaged_log_ || cache_.get_cursor().term() > 0);
 }
@@ -66,6 +73,7 @@ void TerminalStore::write_record(const std::vector<UserId>& users, Operation ope
   record.set_first_user(users_.first_user);
   record.set_user_count(users_.user_count);
   record.set_revision(revision_);
+  record.set_started_assignment(started_assignment_);
   if (is_appending_) record.set_previous_revision(previous_revision);
   if (cache_.get_cursor().term() > 0) *record.mutable_cursor() = cache_.get_cursor();
   for (const UserId user : users) {

@@ -15,6 +15,10 @@ class TerminalStore {
 
   /// Makes the next record follow the restored one with `revision`.
   void set_revision(std::int64_t revision) { revision_ = revision; }
+  /// Continues the log of `previous`, which gets no further call, with a snapshot.
+  void continue_log(const TerminalStore& previous);
+  /// Later records state that the instance knows of the start of `assignment`.
+  void set_started_assignment(Assignment assignment) { started_assignment_ = assignment; }
   /// Keeps the damaged files until the registry has sent the host its rows.
   void keep_damaged_log() { keeps_damaged_log_ = true; }
   /// Starts a write at once if a request waits for it, and else once per epoch.
@@ -37,6 +41,7 @@ class TerminalStore {
   NodeContext& context_;
   std::vector<std::string> obsolete_file_names_;
   std::int64_t revision_ = 0;  ///< Of the last record, and the identifier of its writes.
+  Assignment started_assignment_ = 0;
   /// How much may be appended before the next snapshot. It is 0 while the copies can differ or end
   /// in an incomplete record.
   std::int64_t append_budget_bytes_ = 0;

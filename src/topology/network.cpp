@@ -54,6 +54,12 @@ std::uint32_t Network::get_node_count(Role role) const {
   return 0;
 }
 
+bool Network::contains_node(NodeAddress node) const {
+  if (node.role != Role::terminal_host) return node.index < get_node_count(node.role);
+  return to_index(get_host_id(node)) < get_terminal_host_count() &&
+         get_instance_index(node) < get_instance_count(get_host_id(node));
+}
+
 std::optional<ControllerId> Network::find_placement(NodeAddress node) const {
   if (node.role == Role::controller) return to_id<ControllerId>(node.index);
   if (node.role == Role::registry) return get_registry_layout().replicas.at(node.index);
@@ -160,7 +166,9 @@ std::string get_node_name(const Network& network, NodeAddress address) {
     case Role::terminal_host:
       break;
   }
-  return "terminal_host:" + std::to_string(address.index);
+  const std::uint32_t instance_index = get_instance_index(address);
+  return "terminal_host:" + std::to_string(to_index(get_host_id(address))) +
+         (instance_index > 0 ? "." + std::to_string(instance_index) : "");
 }
 
 }  // namespace skylease

@@ -9,7 +9,7 @@
 #include <string_view>
 #include <vector>
 
-#include "core/identifiers.hpp"
+#include "core/host_instances.hpp"
 #include "core/resources.hpp"
 #include "orbit/orbit.hpp"
 #include "radio/frequency_plan.hpp"
@@ -200,6 +200,8 @@ struct Network {
   std::uint32_t revision = 0;  ///< Counts the updates of a running network.
   /// The last terminal hosts. They start empty, and issue the identifiers from `user_count` on.
   std::uint32_t customer_host_count = 0;
+  /// The further instances of each customer host.
+  std::uint32_t standby_count = 0;
   /// One per machine, or 0 in a network without a registry.
   std::uint32_t api_agent_count = 0;
   /// If set, `satellites`, `cells` and `subscribers` are empty. See `parse_network_excerpt`.
@@ -265,6 +267,10 @@ struct Network {
   std::uint32_t get_terminal_host_count() const {
     return get_first_customer_host() + customer_host_count;
   }
+  std::uint32_t get_instance_count(TerminalHostId host) const {
+    return to_index(host) < get_first_customer_host() ? 1 : 1 + standby_count;
+  }
+  bool has_standbys(TerminalHostId host) const { return get_instance_count(host) > 1; }
   TerminalHostId get_terminal_host(UserId user) const {
     if (to_index(user) < user_count) return to_id<TerminalHostId>(to_index(user) / users_per_host);
     return to_id<TerminalHostId>(get_first_customer_host() +
@@ -287,8 +293,9 @@ struct Network {
   UserId get_reserving_user(UserId id) const {
     return to_id<UserId>(to_index(id) % get_end_user());
   }
-  /// Returns the number of processes that have `role`.
+  /// Returns the number of processes that have `role`, without standbys.
   std::uint32_t get_node_count(Role role) const;
+  bool contains_node(NodeAddress node) const;
 
   /// Returns the region of `tile` after all splits. A binary search over a few thousand runs.
   RegionId get_tile_region(TileId tile) const;

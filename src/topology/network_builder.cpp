@@ -179,8 +179,9 @@ Network build_network(NetworkInputs inputs, const Tunables& tunables) {
   number_added_nodes(network);
   add_subscribers(network, std::move(inputs.subscribers), inputs.max_users_per_host);
   network.customer_host_count = inputs.customer_host_count;
+  network.standby_count = inputs.standby_count;
   network.api_agent_count = inputs.api_agent_count;
-  check_count("terminal hosts", network.get_terminal_host_count(), max_id_count);
+  check_count("terminal hosts", network.get_terminal_host_count(), max_terminal_host_count);
   check_count("gateways", inputs.gateways.size(), max_id_count);
   std::vector<GatewayInput> added_gateways = inputs.gateways;
   std::erase_if(added_gateways, [](const GatewayInput& each) { return each.first_epoch == 0; });

@@ -38,6 +38,7 @@ struct NetworkInputs {
   std::uint32_t revision = 0;
   std::uint32_t customer_host_count = 0;
   std::uint32_t api_agent_count = 0;
+  std::uint32_t standby_count = 0;
 };
 
 /// Returns the satellites of `shell` plane by plane, named `name.PLANE.INDEX`.

@@ -299,6 +299,7 @@ Network decode_network(std::string_view bytes) {
       message.frequency_plan(), std::size(frequency_plan_names), "frequency_plan");
   network.user_count = message.user_count();
   network.customer_host_count = message.customer_host_count();
+  network.standby_count = std::min(message.standby_count(), max_standby_count);
   network.api_agent_count = message.api_agent_count();
   network.users_per_host = message.users_per_host();
   decode_access_nodes(message, network);
@@ -340,6 +341,7 @@ std::string serialize_network(const Network& network) {
   message.set_frequency_plan(to_index(network.frequency_plan));
   message.set_user_count(network.user_count);
   message.set_customer_host_count(network.customer_host_count);
+  message.set_standby_count(network.standby_count);
   message.set_api_agent_count(network.api_agent_count);
   message.set_users_per_host(network.users_per_host);
   encode_access_nodes(network, message);

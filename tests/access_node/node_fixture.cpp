@@ -84,7 +84,7 @@ void AccessNodeTest::route_output() {
     std::ranges::copy(decode_rows<ClaimResult>(message.claim_reply().results()).value(),
                       std::back_inserter(results_));
     if (message.has_map_segment() && !random.draw_bernoulli(radio_loss)) {
-      receive_at_host(envelope.destination, message.map_segment());
+      receive_at_host(envelope.destination, message);
     }
     for (ScriptedLeader* receiver : {&leader, &successor, &neighbour}) {
       if (get_address(*receiver) == envelope.destination) receive_at_leader(*receiver, message);
@@ -127,7 +127,8 @@ void AccessNodeTest::receive_at_leader(ScriptedLeader& receiver, const wire::Mes
   }
 }
 
-void AccessNodeTest::receive_at_host(NodeAddress address, const wire::MapSegment& segment) {
+void AccessNodeTest::receive_at_host(NodeAddress address, const wire::Message& message) {
+  const wire::MapSegment& segment = message.map_segment();
   ScriptedHost& host = hosts[address.index];
   if (host.incarnation != segment.incarnation() || host.session != segment.session()) {
     host = {.incarnation = segment.incarnation(), .session = segment.session(), .maps = host.maps};
@@ -138,6 +139,7 @@ void AccessNodeTest::receive_at_host(NodeAddress address, const wire::MapSegment
     apply_map(host, map);
   }
   wire::Message reply;
+  reply.set_assignment(message.assignment());
   *reply.mutable_map_segment() = segment;
   *reply.mutable_map_segment()->mutable_segment() = host.stream.make_acknowledgement();
   arrivals_.emplace(true_time + 10ms, std::pair(address, reply));

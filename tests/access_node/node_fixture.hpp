@@ -113,7 +113,7 @@ class AccessNodeTest : public testing::Test {
   void route_output();
   void answer_probe(NodeAddress gateway, const wire::TimeRequest& request);
   void receive_at_leader(ScriptedLeader& receiver, const wire::Message& message);
-  void receive_at_host(NodeAddress address, const wire::MapSegment& segment);
+  void receive_at_host(NodeAddress address, const wire::Message& message);
   void apply_map(ScriptedHost& host, const wire::GrantMap& map);
 
   Duration clock_error_{};

@@ -62,6 +62,8 @@ def test_outage_of_a_lost_machine_is_reported(program, tmp_path):
         remote.kill_launcher()
         loss_s = edge.get_status()["time_s"]
         shutil.rmtree(remote.directory)
+        wait_until(lambda: edge.get_status()["users"]["minimums_served"] == MINIMUM_COUNT // 2 + 2)
+        takeover_s = edge.get_status()["time_s"]
         wait_for_duration(edge, 3)
 
         exported = edge.run_program("export", edge.directory, "grants", "--users", survivor)
@@ -70,7 +72,9 @@ def test_outage_of_a_lost_machine_is_reported(program, tmp_path):
         [(user, start_s, end_s)], _ = export_unknown_outages(edge, "--users", ship, edge.directory)
         assert user is None and start_s <= loss_s and end_s >= loss_s + 3
         assert "machine remote" in edge.run_program(
-            "explain", edge.directory, "--user", ship, expected_statuses=(2,)).stderr
+            "explain", edge.directory, "--user", USER_COUNT - 1, expected_statuses=(2,)).stderr
+        assert "machine remote" in edge.run_program(
+            "explain", edge.directory, "--user", ship).stdout
         assert not read_verdict(edge, edge.directory)["valid"]
 
         edge.run_command("backup", "--output", tmp_path / "backup")
@@ -81,8 +85,11 @@ def test_outage_of_a_lost_machine_is_reported(program, tmp_path):
         wait_for_duration(edge, 1)
         directories = edge.directory, remote.directory
         outages, _ = export_unknown_outages(edge, *directories)
-        assert any(user == ship and start_s <= loss_s and end_s >= return_s
-                   for user, start_s, end_s in outages)
+        assert sum(start_s <= loss_s and end_s >= return_s
+                   for _, start_s, end_s in outages) == MINIMUM_COUNT // 2
+        # A standby has served the customer since its takeover.
+        [(start_s, end_s)] = [times for user, *times in outages if user == ship]
+        assert start_s <= loss_s <= end_s + 1 and end_s <= takeover_s + 0.1
         assert any("was replaced" in gap
                    for gap in read_verdict(edge, *directories)["recording_gaps"])
         read_verdict(edge, *directories, "--at", loss_s + 1)
@@ -102,14 +109,14 @@ def test_status_counts_the_users_of_a_lost_machine(program, tmp_path):
                 users["admitted"] == status["admitted_users"] == USER_COUNT + 1
                 and users["minimums"] == status["min_rate_users"] == MINIMUM_COUNT + 1
                 and users["minimums_unknown"] == status["min_rate_users_unknown"]
-                == MINIMUM_COUNT // 2 + 1
-                and users["minimums_served"] == status["min_rate_users_served"]
                 == MINIMUM_COUNT // 2
+                and users["minimums_served"] == status["min_rate_users_served"]
+                == MINIMUM_COUNT // 2 + 1
                 and read_samples(client, "skylease_cluster_min_rate_users ") == [MINIMUM_COUNT + 1]
             )
 
         wait_until(has_expected_counts)
-        wait_until(lambda: "30 of 61 minimums served (31 unknown)" in edge.run_program(
+        wait_until(lambda: "31 of 61 minimums served (30 unknown)" in edge.run_program(
             "status", "--state", edge.directory, expected_statuses=(0, 1)).stdout)
         edge.run_command("fault", "kill", "controller:*")
         status = edge.get_status()

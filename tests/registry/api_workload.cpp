@@ -78,8 +78,9 @@ wire::TerminalChange ApiWorkload::draw_update(std::size_t group_index, std::uint
 wire::HostQuery ApiWorkload::make_lookup(const std::string& name) const {
   wire::HostQuery query;
   query.mutable_find_name()->set_name(name);
-  for (const NodeAddress host : cluster_.list_nodes(Role::terminal_host))
-    query.mutable_find_name()->add_hosts(host.index);
+  for (const NodeAddress host : cluster_.list_nodes(Role::terminal_host)) {
+    if (get_instance_index(host) == 0) query.mutable_find_name()->add_hosts(host.index);
+  }
   return query;
 }
 

@@ -2,6 +2,8 @@
 // SKYLEASE_REGISTRY_SEED_COUNT select the seeds. See docs/registry.md.
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
+
 #include "controller/controller.hpp"
 #include "controller/ledger.hpp"
 #include "customer/transitions.hpp"
@@ -9,6 +11,7 @@
 #include "registry/charge_audit.hpp"
 #include "registry/registry_node.hpp"
 #include "registry/search_seeds.hpp"
+#include "registry/service_probe.hpp"
 
 namespace skylease {
 namespace {
@@ -132,6 +135,35 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
     if (!targets.empty()) cluster->inject_fault(spec, targets);
   }
 
+  /// Returns the nodes of a machine, without the hosts of generated users, which have no standby.
+  NodeSet draw_machine_nodes() {
+    const NodeAddress instance = get_instance_address(
+        to_id<TerminalHostId>(get_network().get_first_customer_host() + random.draw_index(2)),
+        random.draw_bernoulli(0.2));
+    NodeSet nodes;
+    for (const NodeAddress node :
+         cluster->list_machine_nodes(cluster->get_deployment().get_host_index(instance))) {
+      if (node.role != Role::terminal_host || get_network().has_standbys(get_host_id(node)))
+        nodes.insert(node);
+    }
+    return nodes;
+  }
+
+  /// Fails one machine at a time, for longer than a takeover needs.
+  void inject_machine_fault() {
+    if (!cluster->is_healthy()) return;
+    FaultSpec spec = draw_outage(1);
+    spec.duration = draw_duration(1, 9);
+    const NodeSet targets = draw_machine_nodes();
+    cluster->inject_fault(spec, targets);
+    // A machine has a minority of each group, unless a move has brought it a second replica.
+    if (spec.action != FaultAction::kill || random.draw_bernoulli(0.5) ||
+        !cluster->get_deployment().scenario.changes.empty())
+      return;
+    cluster->run_until(cluster->get_time() + 2ms);
+    cluster->execute_command(Operation::erase_disk, {targets.begin(), targets.end()});
+  }
+
   /// Restarts a group from the disks that were copied earlier, as `restore` and `recover` do.
   void roll_back_group(std::optional<RegionId> region) {
     has_rollback = true;
@@ -154,6 +186,11 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
     run_workload(2, 7, [&] {
       if (std::exchange(has_backup, true)) return roll_back_group(region);
       cluster->execute_command(Operation::copy_disk, cluster->list_members(region), backup_copy_id);
+      // The rollback then also loses an assignment.
+      if (!region && random.draw_bernoulli(0.5)) {
+        cluster->inject_fault({.action = FaultAction::cut, .duration = draw_duration(2, 15)},
+                              {{Role::terminal_host, get_network().get_first_customer_host()}});
+      }
     });
   }
 
@@ -246,12 +283,24 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
     }
   }
 
+  /// Expects that only the assigned instance of each customer host serves.
+  void check_assignments() const {
+    const registry::CustomerTable& table = get_table(cluster->find_leader(std::nullopt).value());
+    for (std::uint32_t index = get_network().get_first_customer_host();
+         index < get_network().get_terminal_host_count(); ++index) {
+      const auto host = to_id<TerminalHostId>(index);
+      EXPECT_THAT(cluster->list_serving_instances(host),
+                  testing::ElementsAre(get_assigned_address(host, table.get_assignment(host))));
+    }
+  }
+
   /// `allows_users_without_row` is for a registry that has lost committed changes.
   void check_final_state(bool allows_users_without_row = false) const {
     ASSERT_THAT(cluster->list_node_failures(), IsEmpty());
     check_identifiers();
     EXPECT_EQ(uncharged_minimum, "");
     EXPECT_EQ(find_charge_difference(*cluster), "");
+    check_assignments();
     // Nothing releases a generated user again that a restored ledger has regained.
     if (!has_rollback) check_generated_users();
     const registry::CustomerTable& table = get_table(cluster->find_leader(std::nullopt).value());
@@ -294,6 +343,37 @@ TEST_P(RegistrySearchTest, OverlappingFaultsKeepCallsLinearizable) {
   run_workload(0.1, 3, [this] { inject_overlapping_fault(); });
   check_histories();
   check_final_state();
+  const Verdict verdict = cluster->check_promises();
+  const nlohmann::json violations = nlohmann::json::parse(verdict.report_json)["violations"];
+  for (const char* kind : {"double_grant", "stale_term", "version_regression"})
+    EXPECT_EQ(violations[kind], 0) << verdict.text;
+}
+
+TEST_P(RegistrySearchTest, FailedMachinesCustomersAreServedWithin5Seconds) {
+  start_cluster(/*has_lossy_relay=*/false);
+  const ServiceProbe probe(*cluster);
+  run_workload(1, 6, [this] { inject_machine_fault(); });
+  check_histories();
+  check_final_state();
+  const Verdict verdict = cluster->check_promises();
+  EXPECT_EQ(verdict.violation_count, 0) << verdict.text;
+  EXPECT_LE(probe.find_longest_outage(), 5s);
+}
+
+TEST_P(RegistrySearchTest, HandoversCostAMinimumAtMost300Milliseconds) {
+  start_cluster(/*has_lossy_relay=*/false);
+  const ServiceProbe probe(*cluster);
+  run_workload(1, 6, [this] {
+    if (!cluster->is_healthy()) return;
+    cluster->inject_fault({.action = FaultAction::drain, .duration = draw_duration(1, 6)},
+                          draw_machine_nodes());
+  });
+  check_histories();
+  check_final_state();
+  const Verdict verdict = cluster->check_promises();
+  EXPECT_EQ(verdict.exit_status, ExitStatus::promises_kept) << verdict.text;
+  EXPECT_GT(probe.count_takeovers(), 0);
+  EXPECT_LE(probe.find_longest_outage(), 300ms);
 }
 
 TEST_P(RegistrySearchTest, RestoredRegionConvergesToTheRows) {

@@ -141,11 +141,21 @@ bool SearchCluster::is_healthy() const {
   });
 }
 
+std::vector<NodeAddress> SearchCluster::list_serving_instances(TerminalHostId host) const {
+  std::vector<NodeAddress> instances = list_nodes(Role::terminal_host);
+  std::erase_if(instances, [&](NodeAddress node) {
+    return get_host_id(node) != host || !find_node(node) ||
+           find_node(node)->get_metrics()["standby"] > 0;
+  });
+  return instances;
+}
+
 wire::UserSnapshot SearchCluster::read_live_state(UserId user) const {
   wire::HostQuery query;
   query.mutable_get_live_states()->add_users(to_index(user));
   wire::UserSnapshot snapshot;
-  dynamic_cast<TerminalHost&>(*find_node(to_address(deployment_.network.get_terminal_host(user))))
+  dynamic_cast<TerminalHost&>(
+      *find_node(list_serving_instances(deployment_.network.get_terminal_host(user)).at(0)))
       .handle_query(query, [&](const wire::HostAnswer& answer) { snapshot = answer.snapshots(0); });
   return snapshot;
 }
@@ -162,16 +172,15 @@ std::vector<std::string> SearchCluster::list_node_failures() const {
 }
 
 Verdict SearchCluster::check_promises() {
-  const RunHistory history{
-      .summary = {.end = cluster_.get_time(),
-                  .simulated = true,
-                  .policy = NodeOptions{}.policy,
-                  .process_count = static_cast<std::uint32_t>(deployment_.nodes.size()),
-                  .faults = schedule_.get_records()},
-      .files = cluster_.stop_nodes()};
+  history_ = {.summary = {.end = cluster_.get_time(),
+                          .simulated = true,
+                          .policy = NodeOptions{}.policy,
+                          .process_count = static_cast<std::uint32_t>(deployment_.nodes.size()),
+                          .faults = schedule_.get_records()},
+              .files = cluster_.stop_nodes()};
   World world = deployment_.world;
-  checker::add_external_users(history, deployment_.network, world);
-  return check_history(deployment_.scenario, deployment_.network, world, history,
+  checker::add_external_users(history_, deployment_.network, world);
+  return check_history(deployment_.scenario, deployment_.network, world, history_,
                        Threading::single_thread);
 }
 

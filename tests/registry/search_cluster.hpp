@@ -41,7 +41,9 @@ class SearchCluster : private ClusterObserver {
   void call_node(NodeAddress address, const std::function<void()>& function) {
     cluster_.call_node(address, function);
   }
-  /// Returns the state of `user` on its running terminal host.
+  /// Returns the running instances of `host` that are no standby.
+  std::vector<NodeAddress> list_serving_instances(TerminalHostId host) const;
+  /// Returns the state of `user` on the only serving instance of its terminal host.
   wire::UserSnapshot read_live_state(UserId user) const;
   void inject_fault(const FaultSpec& spec, const NodeSet& targets);
   /// Acts on `nodes` at once, outside the fault schedule.
@@ -50,6 +52,8 @@ class SearchCluster : private ClusterObserver {
   std::vector<std::string> list_node_failures() const;
   /// Stops the nodes, and checks the five promises.
   Verdict check_promises();
+  /// Requires `check_promises`.
+  const RunHistory& get_history() const { return history_; }
 
  private:
   // The faults name their targets, so the schedule observes nothing.
@@ -63,6 +67,7 @@ class SearchCluster : private ClusterObserver {
   simulator::VirtualCluster cluster_;
   FaultSchedule schedule_{deployment_, *this};
   NodeSet paused_nodes_;
+  RunHistory history_;
   std::function<void(NodeAddress)> kill_observer_;
 };
 

@@ -19,6 +19,12 @@ Connectivity::Connectivity(const Network& network, const RunSummary& summary)
   }
 }
 
+void Connectivity::replace_faults(NodeAddress node, std::vector<FaultRecord> faults) {
+  faults_.erase(node);
+  for (FaultRecord& fault : faults)
+    faults_[node].push_back(&replacements_.emplace_back(std::move(fault)));
+}
+
 std::span<const FaultRecord* const> Connectivity::get_faults(NodeAddress node) const {
   const auto entry = faults_.find(node);
   if (entry == faults_.end()) return {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <span>
 #include <string_view>
@@ -18,6 +19,7 @@ class Connectivity {
   /// The arguments must outlive this object.
   Connectivity(const Network& network, const RunSummary& summary);
 
+  void replace_faults(NodeAddress node, std::vector<FaultRecord> faults);
   std::span<const FaultRecord* const> get_faults(NodeAddress node) const;
   TimeSet get_fault_times(NodeAddress node, std::string_view action) const;
   /// Returns when `node` is neither dead nor paused.
@@ -37,6 +39,7 @@ class Connectivity {
   const Network& network_;
   TimeSpan run_;
   std::map<NodeAddress, std::vector<const FaultRecord*>> faults_;
+  std::deque<FaultRecord> replacements_;
 };
 
 /// Whether `fault` stops its node or takes it out of the network, at least in part.

@@ -1,5 +1,6 @@
 #include "checker/ground_truth/node_lags.hpp"
 
+#include "core/host_instances.hpp"
 #include "core/timing.hpp"
 #include "history/history_reader.hpp"
 #include "history/timer_lag.hpp"
@@ -21,7 +22,9 @@ const NodeLags::Lags* NodeLags::find_lags(NodeAddress node) const {
     for (const RecordFile& file : history_.files) {
       HistoryReader(file).visit_rows<GeneratorLagRecord>([&](const GeneratorLagRecord& row) {
         if (row.lag < history::min_significant_lag) return;
-        Lags& lags = lags_by_node_[file.node];
+        Lags& lags =
+            lags_by_node_[get_instance_index(file.node) > 0 ? to_address(get_host_id(file.node))
+                                                            : file.node];
         (row.lag > extended_map_timeout ? lags.stopped_times : lags.late_times)
             .add_span({row.time, row.time + row.lag});
       });

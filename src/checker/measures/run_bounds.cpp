@@ -44,13 +44,20 @@ std::vector<DemandSample> read_demand_samples(const RunContext& context, Threadi
   run_batches(context.host_files.size(), 1, threading, [&](std::size_t host, std::size_t) {
     const UserSpan users = get_host_users(context.network, host);
     std::vector<std::array<std::uint32_t, max_demand_sample_count>> rates_bps(users.get_length());
-    HistoryReader(*context.host_files[host]).visit_rows<DemandRecord>([&](const DemandRecord& row) {
-      if (!users.contains(to_index(row.user))) return;  // `HostRecords` throws for this row.
-      for (std::size_t index = 0; index < samples.size(); ++index) {
-        if (row.time <= get_epoch_start(samples[index].epoch))
-          rates_bps[to_index(row.user) - users.start][index] = row.demand_bps;
-      }
-    });
+    const std::vector<Tenure> only_tenure{
+        {.file = context.host_files[host], .duty = {Time::min(), infinite_time}}};
+    const std::span<const Tenure> tenures = context.get_tenures(to_id<TerminalHostId>(host));
+    for (const Tenure& tenure : tenures.empty() ? only_tenure : tenures) {
+      HistoryReader(*tenure.file).visit_rows<DemandRecord>([&](const DemandRecord& row) {
+        // `HostRecords` throws for the row of another host.
+        if (!users.contains(to_index(row.user)) || row.time < tenure.duty.start) return;
+        for (std::size_t index = 0; index < samples.size(); ++index) {
+          const Time time = get_epoch_start(samples[index].epoch);
+          if (row.time <= time && time < tenure.duty.end)
+            rates_bps[to_index(row.user) - users.start][index] = row.demand_bps;
+        }
+      });
+    }
     const std::scoped_lock lock(mutex);
     for (std::uint32_t user = users.start; user < users.end; ++user) {
       for (std::size_t index = 0; index < samples.size(); ++index) {

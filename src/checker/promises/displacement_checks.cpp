@@ -104,7 +104,7 @@ std::optional<Displacement> find_displacement(const UserTimeline& user, EpochSpa
   return displacement;
 }
 
-/// Whether radio loss or a fault can have delayed the maps of `node` for `epoch`.
+/// Whether radio loss, a fault or a takeover can have delayed the maps of `node` for `epoch`.
 bool has_map_fault(const UserTimeline& user, AccessNodeId node, Epoch epoch) {
   const RunContext& context = user.context;
   const TimeSpan recent = {get_epoch_start(std::max<Epoch>(0, epoch - fault_effect_epochs)),
@@ -112,9 +112,15 @@ bool has_map_fault(const UserTimeline& user, AccessNodeId node, Epoch epoch) {
   const auto is_recent = [&](Time start, Time end) {
     return start < recent.end && end > recent.start;
   };
-  const NodeAddress host{Role::terminal_host, to_index(user.id) / context.network.users_per_host};
+  const TerminalHostId host = context.network.get_terminal_host(user.id);
+  // The successor gets no map until the longest grant of the previous instance has expired.
+  const auto is_handing_over = [&](const Tenure& tenure) {
+    return !tenure.duty.is_empty() && tenure.duty.end <= recent.end &&
+           epoch <= get_epoch(tenure.duty.end) + context.scenario.tunables.min_rate_grant_epochs;
+  };
   return !context.operating_times[to_index(node)].contains_span(recent) ||
-         !context.connectivity.get_running_times(host).contains_span(recent) ||
+         !context.connectivity.get_running_times(to_address(host)).contains_span(recent) ||
+         std::ranges::any_of(context.get_tenures(host), is_handing_over) ||
          std::ranges::any_of(context.scenario.relay, [&](const RelaySpec& relay) {
            return relay.radio_loss > 0 && is_recent(relay.start, relay.end);
          });

@@ -132,6 +132,13 @@ bool may_be_admitted(const UserTimeline& user, Time time) {
   if (user.admission.acknowledgement || user.admission.starts_with_release) return true;
   // The previous window has that grant too, and the request that preceded it.
   if (user.context.epochs.start > 0 && time < user.context.history.summary.start) return true;
+  // The first maps after a takeover have the grants of the previous instance, and of its requests.
+  for (const Tenure& tenure :
+       user.context.get_tenures(user.context.network.get_terminal_host(user.id))) {
+    if (tenure.assignment > 0 &&
+        TimeSpan{tenure.times.start, tenure.times.start + 1s}.contains(time))
+      return true;
+  }
   std::uint32_t sequence = 0;
   bool is_undecided = !user.records.admissions.empty() &&
                       user.records.admissions.front().reason == AdmissionReason::commit_timeout;

@@ -43,7 +43,7 @@ std::string describe_rows(std::span<const LedgerRecord> rows) {
 
 /// Whether the terminal hosts stopped at the end of the history, instead of rotating their files.
 bool have_hosts_stopped(const RunContext& context) {
-  return std::ranges::all_of(context.host_files, [](const RecordFile* file) {
+  return std::ranges::all_of(context.instance_files, [](const RecordFile* file) {
     const HistoryReader reader(*file);
     return reader.find_block(history::BlockType::closing_marker) == reader.get_block_count();
   });
@@ -52,7 +52,7 @@ bool have_hosts_stopped(const RunContext& context) {
 /// Whether one launcher stopped the writer of `file` and all terminal hosts, however long that
 /// took.
 bool is_beside_all_hosts(const RunContext& context, const RecordFile& file) {
-  return std::ranges::all_of(context.host_files, [&](const RecordFile* host) {
+  return std::ranges::all_of(context.instance_files, [&](const RecordFile* host) {
     const auto& paths = host->continuation_paths;
     return (paths.empty() ? host->path : paths.back()).parent_path() == file.path.parent_path();
   });

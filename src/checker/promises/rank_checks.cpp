@@ -54,6 +54,15 @@ bool is_epoch_of_move(const UserTimeline& user, const AdmissionRecord& row) {
   if (admission_epoch > get_epoch(row.time) + review_epochs) return false;  // No move is known yet.
   // The positions outside a window are unknown, so such a rank is not judged.
   if (!user.context.epochs.contains(admission_epoch)) return true;
+  // A move that the registry committed while the previous instance was silent keeps that epoch,
+  // although its position is recorded at the takeover.
+  const RunContext& context = user.context;
+  for (const Tenure& tenure : context.get_tenures(context.network.get_terminal_host(user.id))) {
+    const Epoch start = get_epoch(tenure.times.start);
+    if (tenure.assignment > 0 && !user.channel.get_path().is_fixed() &&
+        EpochSpan{start - review_epochs, start + 1}.contains(admission_epoch))
+      return true;
+  }
   const EpochSet reviewable = user.enforced & user.connected;
   return std::ranges::any_of(list_move_epochs(user), [&](Epoch move_epoch) {
     if (row.reason != AdmissionReason::no_capacity)

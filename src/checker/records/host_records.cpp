@@ -30,7 +30,7 @@ void HostRecords::partition_rows(const Network& network, SpilledRows<Record>& ta
 
 HostRecords::HostRecords(const RecordFile& file, const Network& network, UserSpan users)
     : reader_(file),
-      host_users_(get_host_users(network, file.node.index)),
+      host_users_(get_host_users(network, to_index(get_host_id(file.node)))),
       selected_users_(users),
       users_per_partition_(get_users_per_batch(network)) {
   std::apply([&](auto&... tables) { (partition_rows(network, tables), ...); }, tables_);
@@ -73,10 +73,19 @@ UserSpan get_issued_users(const Network& network, const World& world, std::uint3
   return users;
 }
 
+std::vector<const RecordFile*> list_instance_files(const RunHistory& history) {
+  std::vector<const RecordFile*> files;
+  for (const RecordFile& file : history.files) {
+    if (file.node.role == Role::terminal_host) files.push_back(&file);
+  }
+  return files;
+}
+
 std::vector<const RecordFile*> find_host_files(const RunHistory& history, const Network& network) {
   std::vector<const RecordFile*> files(network.get_terminal_host_count());
   for (const RecordFile& file : history.files) {
     if (file.node.role != Role::terminal_host) continue;
+    if (get_instance_index(file.node) > 0 && network.contains_node(file.node)) continue;
     if (file.node.index >= files.size() || files[file.node.index] != nullptr) {
       throw InputError(fmt::format("{}: unexpected additional record file for terminal host {}",
                                    file.path.string(), file.node.index));

@@ -81,7 +81,10 @@ UserSpan get_host_users(const Network& network, std::uint32_t host_index);
 /// As `get_host_users`, without the identifiers after the last customer.
 UserSpan get_issued_users(const Network& network, const World& world, std::uint32_t host_index);
 
-/// Returns the file of each terminal host. Throws InputError unless each has exactly one.
+/// Includes the files of standbys.
+std::vector<const RecordFile*> list_instance_files(const RunHistory& history);
+/// Returns the file of instance 0 of each terminal host. Throws InputError unless each has exactly
+/// one.
 std::vector<const RecordFile*> find_host_files(const RunHistory& history, const Network& network);
 
 }  // namespace skylease::checker

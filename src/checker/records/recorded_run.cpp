@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "checker/records/host_records.hpp"
 #include "checker/records/unrecorded_machines.hpp"
 #include "core/errors.hpp"
 #include "history/history_reader.hpp"
@@ -65,25 +66,41 @@ const history::Window& find_window(std::span<const history::Window> windows, Utc
                   fmt::join(spans, ", "), format_utc_time(start)));
 }
 
+/// Adds the names of `file`, and its rows that take effect in `epochs`.
+void add_external_rows(const RecordFile& file, EpochSpan epochs, World& world) {
+  const HistoryReader reader(file);
+  reader.visit_rows<ExternalRecord>([&](const ExternalRecord& row) {
+    if (!world.is_external(row.user)) {
+      reader.throw_input_error(fmt::format("user {} is not external", to_index(row.user)));
+    }
+    if (epochs.contains(row.epoch)) world.get_external_users().add_record(row);
+  });
+  reader.visit_rows<NameRecord>(
+      [&](const NameRecord& row) { world.get_external_users().set_name(row); });
+}
+
 }  // namespace
 
 void add_external_users(const RunHistory& history, const Network& network, World& world) {
-  for (const RecordFile& file : history.files) {
+  const Tenures tenures = read_tenures(history, network);
+  for (const auto& [host, host_tenures] : tenures) {
+    for (const Tenure& tenure : host_tenures) {
+      if (tenure.duty.is_empty()) continue;
+      // An instance takes its positions from the rows, from the epoch of its start on.
+      add_external_rows(*tenure.file,
+                        {get_epoch(tenure.duty.start), get_epoch(tenure.duty.end) + 1}, world);
+    }
+  }
+  for (const RecordFile* const file : list_instance_files(history)) {
+    const TerminalHostId host = get_host_id(file->node);
     const auto is_external_on_host = [&](const Population& population) {
-      return population.spec.external && file.node.role == Role::terminal_host &&
-             population.first_user < network.get_first_user(file.node.index + 1) &&
-             network.get_first_user(file.node.index) < population.get_end_user();
+      return population.spec.external &&
+             population.first_user < network.get_first_user(to_index(host) + 1) &&
+             network.get_first_user(to_index(host)) < population.get_end_user();
     };
-    if (std::ranges::none_of(world.get_populations(), is_external_on_host)) continue;
-    const HistoryReader reader(file);
-    reader.visit_rows<ExternalRecord>([&](const ExternalRecord& row) {
-      if (!world.is_external(row.user)) {
-        reader.throw_input_error(fmt::format("user {} is not external", to_index(row.user)));
-      }
-      world.get_external_users().add_record(row);
-    });
-    reader.visit_rows<NameRecord>(
-        [&](const NameRecord& row) { world.get_external_users().set_name(row); });
+    if (!tenures.contains(host) &&
+        std::ranges::any_of(world.get_populations(), is_external_on_host))
+      add_external_rows(*file, {get_epoch(-infinite_time), get_epoch(infinite_time)}, world);
   }
 }
 
@@ -164,7 +181,7 @@ std::string describe_gap(const history::RecordingGap& gap) {
 std::vector<std::string> Recording::list_missing_history() const {
   std::vector<std::string> sentences = describe_missing_machines(latest);
   std::ranges::transform(gaps, std::back_inserter(sentences), describe_gap);
-  if (const std::vector<std::uint32_t>& hosts = latest.history.unrecorded_hosts; !hosts.empty()) {
+  if (const std::vector<std::uint32_t> hosts = latest.list_unrecorded_hosts(); !hosts.empty()) {
     sentences.push_back(
         fmt::format("the users of terminal hosts {} have no history from {:.1f} to {:.1f} s",
                     fmt::join(hosts, ", "), to_seconds(latest.history.summary.start),

@@ -19,6 +19,9 @@ struct RecordedRun {
 
   /// The result refers to this object.
   RunContext make_context() const { return {scenario, network, world, history}; }
+  std::vector<std::uint32_t> list_unrecorded_hosts() const {
+    return checker::list_unrecorded_hosts(history, read_tenures(history, network));
+  }
 };
 
 /// Adds the recorded positions and terms of external terminals to `world`. `network` must have been

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "checker/measures/outages.hpp"
+#include "checker/records/host_history.hpp"
 #include "checker/records/link_events.hpp"
 #include "core/errors.hpp"
 #include "history/enum_names.hpp"
@@ -239,12 +240,17 @@ OpeningRowCounts count_repeated_rows(const RecordFile& file, const HistoryReader
 Json explain_window(const RunContext& context, UserId id, std::optional<Time> at,
                     std::span<const history::LinkedSegment> segments, std::vector<Event>& events) {
   const Network& network = context.network;
-  const RecordFile& file = *context.host_files[to_index(network.get_terminal_host(id))];
-  const HostRecords host(file, network, {to_index(id), to_index(id) + 1});
-  UserCursor cursor(host);
+  const TerminalHostId host_id = network.get_terminal_host(id);
+  const std::span<const Tenure> tenures = context.get_tenures(host_id);
+  const RecordFile& file =
+      tenures.empty() ? *context.host_files[to_index(host_id)] : *tenures.front().file;
+  const HostHistory host(context, host_id, {to_index(id), to_index(id) + 1});
+  HostCursor cursor(host);
   Visibility visibility(context);
   const UserTimeline user(context, visibility, id, cursor.read_user_records(id));
-  add_recorded_events(user, count_repeated_rows(file, host.get_reader(), id, segments), events);
+  add_recorded_events(
+      user, count_repeated_rows(file, host.get_instances().front().get_reader(), id, segments),
+      events);
   add_derived_events(user, events);
 
   Json explanation = describe_user(user, at);
@@ -285,7 +291,7 @@ Json explain_user(const Recording& recording, UserId id, const std::optional<std
   std::vector<Event> events;
   recording.visit_contexts([&](const RunContext& context) {
     const RunSummary& window = context.history.summary;
-    if (std::ranges::count(context.history.unrecorded_hosts, host_index) > 0) {
+    if (context.is_unrecorded(to_id<TerminalHostId>(host_index))) {
       if (!at) return;
       throw InputError(fmt::format("--at {}: terminal host {} of user {} has no history then", *at,
                                    host_index, to_index(id)));
@@ -301,7 +307,7 @@ Json explain_user(const Recording& recording, UserId id, const std::optional<std
     append_window_events(std::move(window_events), events);
   });
   if (explanation.is_null() &&
-      std::ranges::count(recording.latest.history.unrecorded_hosts, host_index) > 0) {
+      std::ranges::count(recording.latest.list_unrecorded_hosts(), host_index) > 0) {
     throw InputError(fmt::format("--user {}: its terminal host {} has no history of it; {}",
                                  to_index(id), host_index,
                                  fmt::join(recording.list_missing_history(), "; ")));

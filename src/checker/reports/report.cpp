@@ -76,13 +76,17 @@ void add_run(const RunContext& context, const Findings& findings, Report& report
         fmt::format("the load generator's p99.9 lag of {} ms exceeds run.max_generator_lag_ms = {}",
                     lag_ms, *run.max_generator_lag_ms));
   }
-  for (const FaultRecord& fault : summary.faults) {
-    if (fault.action != "pause" || !fault.node || fault.node->role != Role::terminal_host) continue;
-    // A machine's segment, and so its faults, can extend beyond the window.
-    if (fault.start >= summary.end || fault.end <= summary.start) continue;
-    invalid_reasons.push_back(fmt::format(
-        "{} was paused with its machine from {:.1f} to {:.1f} s, so its users are not checked then",
-        fault.node_name, to_seconds(fault.start), to_seconds(std::min(fault.end, summary.end))));
+  for (const RecordFile* const file : context.host_files) {
+    for (const FaultRecord* const fault : context.connectivity.get_faults(file->node)) {
+      // A machine's segment, and so its faults, can extend beyond the window.
+      if (fault->action != "pause" || fault->start >= summary.end || fault->end <= summary.start)
+        continue;
+      invalid_reasons.push_back(
+          fmt::format("{} was paused with its machine from {:.1f} to {:.1f} s, so its users are "
+                      "not checked then",
+                      fault->node_name, to_seconds(fault->start),
+                      to_seconds(std::min(fault->end, summary.end))));
+    }
   }
   if (const std::vector<AccessNodeId>& nodes = findings.unrecorded_access_nodes; !nodes.empty()) {
     invalid_reasons.push_back(fmt::format(
@@ -97,7 +101,7 @@ void add_run(const RunContext& context, const Findings& findings, Report& report
   report.update(
       Report{{"valid", invalid_reasons.empty()},
              {"invalid_reasons", invalid_reasons},
-             {"unrecorded_terminal_hosts", context.history.unrecorded_hosts},
+             {"unrecorded_terminal_hosts", context.unrecorded_hosts},
              {"scenario", context.scenario.name},
              {"seed", run.seed},
              {"policy", summary.policy},

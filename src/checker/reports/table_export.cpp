@@ -8,6 +8,7 @@
 
 #include "checker/measures/outages.hpp"
 #include "checker/parallel.hpp"
+#include "checker/records/host_history.hpp"
 #include "checker/records/unknown_outages.hpp"
 #include "checker/reports/csv_buffer.hpp"
 #include "history/enum_names.hpp"
@@ -189,7 +190,8 @@ void export_selected_files(const ExportJob& job, std::span<const RecordFile> fil
   std::vector<const RecordFile*> batch;
   for (const RecordFile& file : files) {
     if ((file.node.role == Role::terminal_host) != is_per_user<Record>) continue;
-    if (is_per_user<Record> && job.select_host_users(file.node.index).is_empty()) continue;
+    if (is_per_user<Record> && job.select_host_users(to_index(get_host_id(file.node))).is_empty())
+      continue;
     batch.push_back(&file);
     if (batch.size() == max_open_files)
       export_files<Record>(job, std::exchange(batch, {}), segment);
@@ -204,7 +206,7 @@ void require_host_files(const Recording& recording) {
   for (const history::Window& window : recording.windows) {
     const RunHistory history = load_window(window);
     const auto is_host = [](const RecordFile& file) {
-      return file.node.role == Role::terminal_host;
+      return file.node.role == Role::terminal_host && get_instance_index(file.node) == 0;
     };
     // An earlier window can have fewer customer hosts. Its own network is slow to build.
     if (std::ranges::count_if(history.files, is_host) == latest.network.get_terminal_host_count()) {
@@ -358,8 +360,8 @@ void write_timelines(const ExportJob& job, const RunContext& context, bool selec
   job.write_parts(context.host_files.size(), [&](std::size_t host_index, CsvBuffer& csv) {
     const UserSpan users = job.select_host_users(host_index);
     if (users.is_empty()) return;
-    const HostRecords host(*context.host_files[host_index], context.network, users);
-    UserCursor cursor(host);
+    const HostHistory host(context, to_id<TerminalHostId>(host_index), users);
+    HostCursor cursor(host);
     Visibility visibility(context);
     for (std::uint32_t index = users.start; index < users.end; ++index) {
       const auto id = to_id<UserId>(index);

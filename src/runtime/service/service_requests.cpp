@@ -348,7 +348,7 @@ Json Service::answer_first_contact(const Json& /*request*/) {
 /// A request names nodes by `keys` or by `selectors`. With neither, it names all.
 NodeSet Service::select_nodes(const Json& request) {
   if (request.contains("selectors")) {
-    const FaultSpec spec{.target = request["selectors"]};
+    const FaultSpec spec{.action = FaultAction::drain, .target = request["selectors"]};
     input::SelectorChecker checker(deployment_.scenario, deployment_.network);
     for (const std::string& text : spec.target) {
       if (const auto problem = checker.find_problem(text)) throw InputError(*problem);

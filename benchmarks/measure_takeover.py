@@ -1,0 +1,251 @@
+"""Measures how long minimums are unserved when one of five machines fails, or all are upgraded.
+
+The five launchers run on this machine, with 20 to 80 ms between their zones. A few customers offer
+far more traffic than the others, and the API changes them continuously.
+
+Example:
+  PYTHONPATH=clients/python python3 benchmarks/measure_takeover.py build/release/skylease out kill
+"""
+
+import argparse
+import csv
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timezone
+from pathlib import Path
+from typing import Any
+
+import skylease
+
+MACHINE_NAMES = "abcde"
+MIN_RATE_BPS = 32_000
+MIN_RATE_SHARE = 0.2
+BUSY_COUNT = 10
+BUSY_DEMAND_BPS = 50_000_000
+EPOCH_S = 0.1
+FAULT_DURATION_S = 8
+SETTLING_S = 6
+TIMEOUT_S = 60
+
+
+class Cluster:
+    def __init__(self, program: Path, directory: Path) -> None:
+        self.programs = dict.fromkeys(MACHINE_NAMES, program)
+        self.directory = directory
+        self.start_s = round(time.time()) + 5
+        subnet = f"127.{1 + os.getpid() // 256 % 254}.{os.getpid() % 256}"
+        lines = ["shells = [{ satellites = 80, planes = 1, phasing = 0, inclination_deg = 1 }]",
+                 "relay = [{ delay_ms = [20, 80] }]",
+                 "populations = [{ count = 1, area = { lat_deg = 0, lon_deg = 9, "
+                 "radius_km = 9 } }]",
+                 "run = { duration_s = 1, warmup_s = 0 }"]
+        for index, name in enumerate(MACHINE_NAMES):
+            lines += [f'[[hosts]]\nname = "{name}"\naddress = "{subnet}.{index + 1}"',
+                      f'[[gateways]]\nzone = "{name}"',
+                      f"lat_deg = {index % 2 * 8 - 4}\nlon_deg = {index * 9 - 8}"]
+        directory.mkdir(parents=True)
+        (directory / "scenario.toml").write_text("\n".join(lines))
+        (directory / "key").touch(mode=0o600)
+        (directory / "key").write_bytes(os.urandom(32))
+
+    def run_command(self, machine: str, name: str, *arguments: str | Path) -> Any:
+        result = subprocess.run(
+            [self.programs[machine], name, "--state", self.directory / machine, "--json",
+             *arguments], capture_output=True, text=True)
+        if result.returncode > (name == "status"):
+            raise RuntimeError(f"{name} on machine {machine}: {result.stderr}")
+        return json.loads(result.stdout)
+
+    def start_machine(self, machine: str) -> None:
+        start_time = datetime.fromtimestamp(self.start_s, timezone.utc).strftime("%FT%TZ")
+        self.run_command(machine, "up", self.directory / "scenario.toml", "--host", machine,
+                         "--key-file", self.directory / "key", "--start-time", start_time)
+
+    def stop_machine(self, machine: str) -> None:
+        subprocess.run([self.programs[machine], "down", "--state", self.directory / machine],
+                       capture_output=True)
+
+    def get_time_s(self) -> float:
+        return time.time() - self.start_s
+
+    def list_processes(self, machine: str) -> list[int]:
+        launcher = self.run_command(machine, "status")["launcher_pid"]
+        children = Path(f"/proc/{launcher}/task/{launcher}/children").read_text()
+        return [launcher, *map(int, children.split())]
+
+    def read_history(self, *command: str, table: str = "") -> str:
+        paths = [self.directory / name for name in MACHINE_NAMES]
+        return subprocess.run([self.programs["a"], *command, *paths, *table.split()],
+                              capture_output=True, text=True).stdout
+
+
+def run_on_all_machines(action: Callable[[str], None]) -> None:
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(action, MACHINE_NAMES))
+
+
+def send_signals(pids: list[int], number: int) -> None:
+    for pid in pids:
+        os.kill(pid, number)
+
+
+def wait_until_healthy(cluster: Cluster) -> None:
+    deadline_s = time.monotonic() + TIMEOUT_S
+    while time.monotonic() < deadline_s:
+        status = cluster.run_command("a", "status")
+        if (status["serving"] and not status["nodes_down"]
+                and all(group["voting_count"] == len(MACHINE_NAMES)
+                        for group in [status["registry"], *status["regions"]])
+                and all(host["served_by"] == host["name"] for host in status["customer_hosts"])):
+            return
+        time.sleep(0.2)
+    raise TimeoutError(f"the cluster is not healthy: {status}")
+
+
+def fail_machine(cluster: Cluster, fault: str, machine: str) -> float:
+    """Returns when the fault began."""
+    pids = cluster.list_processes(machine)
+    start_s = cluster.get_time_s()
+    if fault == "cut":
+        cluster.run_command(machine, "fault", "cut", f"host:{machine}")
+    else:
+        send_signals(pids[::-1], signal.SIGSTOP if fault == "pause" else signal.SIGKILL)
+    time.sleep(FAULT_DURATION_S)
+    if fault == "cut":
+        cluster.run_command(machine, "fault", "heal", f"host:{machine}")
+    elif fault == "pause":
+        send_signals(pids, signal.SIGCONT)
+    else:
+        if fault == "destroy":
+            shutil.rmtree(cluster.directory / machine)
+        cluster.start_machine(machine)
+    return start_s
+
+
+def upgrade_in_turn(cluster: Cluster, program: Path) -> None:
+    for machine in MACHINE_NAMES:
+        start_s = time.monotonic()
+        cluster.run_command(machine, "drain", f"host:{machine}")
+        cluster.stop_machine(machine)
+        cluster.programs[machine] = program
+        cluster.start_machine(machine)
+        cluster.run_command(machine, "drain", "--undo", f"host:{machine}")
+        wait_until_healthy(cluster)
+        print(f"upgraded machine {machine} in {time.monotonic() - start_s:.1f} s", flush=True)
+
+
+def change_customers(client: skylease.Client, users: list[int], stop: threading.Event) -> float:
+    """Returns the longest time between two confirmed changes."""
+    generator = random.Random(0)
+    longest_s, last_s = 0.0, time.monotonic()
+    while not stop.is_set():
+        try:
+            client.get_terminal(generator.choice(users)).set_demand(
+                generator.randrange(BUSY_DEMAND_BPS))
+        except (skylease.ApiError, OSError):
+            time.sleep(0.02)
+            continue
+        longest_s, last_s = max(longest_s, time.monotonic() - last_s), time.monotonic()
+    return longest_s
+
+
+def find_longest_outages(cluster: Cluster, users: set[int], start_s: float,
+                         end_s: float) -> list[float]:
+    """Returns each user's longest time without grants for its minimum, in ascending order."""
+    epochs = range(int(start_s / EPOCH_S) + 1, int(end_s / EPOCH_S))
+    rates_bps: dict[int, Counter[int]] = defaultdict(Counter)
+    for row in csv.DictReader(cluster.read_history("export", table="grants").splitlines()):
+        if int(row["user"]) not in users or row["adopted"] != "1":
+            continue
+        for epoch in range(max(int(row["start_epoch"]), epochs.start), int(row["end_epoch"])):
+            rates_bps[int(row["user"])][epoch] += int(row["rate_bps"])
+    outages_s = []
+    for user in users:
+        served = [epochs.start - 1,
+                  *(epoch for epoch in epochs if rates_bps[user][epoch] >= MIN_RATE_BPS),
+                  epochs.stop]
+        outages_s.append(EPOCH_S * max(end - start - 1 for start, end in zip(served, served[1:])))
+    return sorted(outages_s)
+
+
+def create_customers(client: skylease.Client, count: int, seed: int) -> tuple[list[int], set[int]]:
+    """Returns the busy customers, and those with a minimum."""
+    generator = random.Random(seed)
+    states = client.create_terminals(
+        {"lat_deg": generator.uniform(-2, 2), "lon_deg": generator.uniform(0, 20),
+         "demand_bps": BUSY_DEMAND_BPS * (index < BUSY_COUNT),
+         "admission": {"min_rate_bps": MIN_RATE_BPS * (index < MIN_RATE_SHARE * count)}}
+        for index in range(count))
+    client.wait_for_answers(timeout_s=TIMEOUT_S)
+    admitted = list(client.list_terminals(admission="admitted"))
+    minimums = {state.user for state in admitted if state.min_rate_bps > 0}
+    print(f"{len(admitted)} customers are admitted, {len(minimums)} with a minimum", flush=True)
+    return [state.user for state in states[:BUSY_COUNT]], minimums
+
+
+def measure_event(cluster: Cluster, arguments: argparse.Namespace) -> None:
+    run_on_all_machines(cluster.start_machine)
+    wait_until_healthy(cluster)
+    leader = cluster.run_command("a", "status")["registry"]["leader"]
+    # The worst case: the machine also leads the registry.
+    index = int(leader.split(":")[1])
+    machine, survivor = MACHINE_NAMES[index], MACHINE_NAMES[index - 1]
+    client = skylease.Client.from_directory(cluster.directory / survivor)
+    busy_users, minimums = create_customers(client, arguments.count, arguments.seed)
+    time.sleep(SETTLING_S)
+    stop = threading.Event()
+    with ThreadPoolExecutor() as executor:
+        writer = executor.submit(change_customers, client, busy_users, stop)
+        try:
+            start_s = cluster.get_time_s()
+            if arguments.event == "rolling":
+                upgrade_in_turn(cluster, arguments.new_program or arguments.program)
+            elif arguments.event == "full-stop":
+                run_on_all_machines(cluster.stop_machine)
+                run_on_all_machines(cluster.start_machine)
+            else:
+                start_s = fail_machine(cluster, arguments.event, machine)
+            wait_until_healthy(cluster)
+            time.sleep(SETTLING_S)
+            end_s = cluster.get_time_s() - 1
+        finally:
+            stop.set()
+    run_on_all_machines(cluster.stop_machine)
+    outages_s = find_longest_outages(cluster, minimums, start_s, end_s)
+    report = json.loads(cluster.read_history("check", "--json"))
+    print(f"{arguments.event}: longest outage of a minimum {outages_s[-1]:.1f} s, "
+          f"p90 {outages_s[len(outages_s) * 9 // 10]:.1f} s, "
+          f"{sum(outage_s > 0 for outage_s in outages_s)} of {len(outages_s)} had one")
+    if arguments.event not in ("rolling", "full-stop"):
+        print(f"longest time between confirmed changes: {writer.result():.1f} s")
+    print(report["verdict"], {kind: count for kind, count in report["violations"].items() if count})
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("program", type=Path)
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("event",
+                        choices=["kill", "pause", "cut", "destroy", "rolling", "full-stop"])
+    parser.add_argument("--new-program", type=Path, help="the version that rolling upgrades to")
+    parser.add_argument("--count", type=int, default=5000)
+    parser.add_argument("--seed", type=int, default=1)
+    arguments = parser.parse_args()
+    cluster = Cluster(arguments.program, arguments.output_directory)
+    try:
+        measure_event(cluster, arguments)
+    finally:
+        run_on_all_machines(cluster.stop_machine)
+
+
+if __name__ == "__main__":
+    main()
