@@ -80,6 +80,20 @@ The changes within one row were not measured apart. Without full areas, `zanthe.
 - **Admissions** were indeed limited by the fixed budget for rebuilds. It now grows with the regions and with each overloaded sector.
 - **The roofline** for 20 million users is the serial part, 3 to 4 s of the 10 s burst, half of it reservations. The rest scales with the threads.
 
+## The last 2% were oversold
+
+The chunks for waiting requests raised the admissions of the areas by 2%, which was first taken for better packing. A new forecast of the admitted loads showed otherwise. Under a dense sky a light tile is derated by
+an estimate, and a heavy one by its own search. A chunk of an eighth of the capacity was reserved with the estimate, and stayed undercharged until a rebuild.
+
+| `zanthe-10x.toml` | Admitted in the areas | Excess by a new forecast | Timeouts |
+|---|---|---|---|
+| Chunks count waiting requests | 713,335 | 19,761 | 295,000 |
+| They do not | 699,842 | 3,205 | 854,000, and the longest answer takes 5.3 s |
+| They do, up to the load at which the search becomes more exact | 701,073 | 4,901 | 188,000 |
+| The same, and the next growth reserves what a stronger derating adds (kept) | 698,464 | 954 | 61,000 |
+
+The timeouts mostly follow the machine's load, which differed between these runs.
+
 ## Wrong guesses and what is left
 
 - Surveys were expected to number 400,000. There are 30,000, and searches of tight instants dominate them, so a cache of links per tile would have gained nothing.
@@ -94,3 +108,14 @@ propagates the later orbits.
 
 Two regions then admitted 256 best-effort users where one admits 237. The first suspect was a quota that outlives the neighbour's growth. That was real, and loads that arrive without a request now
 outdate nearby quotas, but the count stayed 256. The cause was that published best effort lacked the correction for weak links that minimums had. With it the count is 247.
+
+## `capacity` before and after
+
+| Population | Capacity | Core-seconds |
+|---|---|---|
+| `ferries` | 3,957; 3,959 | 5.2; 3.6 |
+| `iquitos` | 5,591; 5,596 | 6.7; 3.9 |
+| `atlantic-ships` | 81,589; 84,607. With seed 2: 85,518; 85,538. With seed 3: 84,600; 84,731 | 39; 24 |
+| `clinics` | 94,953; 93,510 | 126; 68 |
+
+The two differences above 1% were not traced. The earlier program varies by 5% between the seeds of `atlantic-ships`.

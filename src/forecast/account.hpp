@@ -33,6 +33,7 @@ struct Quota {
   double limit = 0;
   Epoch survey_epoch = std::numeric_limits<Epoch>::min();
   Efficiency efficiency{};
+  float reserved_derating = 0;  ///< That of `efficiency` at the last growth of `reserved`.
   /// `limit` accounts for all competing load and the local samples. Only then can a request use the
   /// quota without a survey.
   bool is_verified = false;

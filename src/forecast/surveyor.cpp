@@ -305,6 +305,10 @@ void TileSurveyor::survey_minimums(Survey& survey, Epoch epoch, bool needs_own_s
     surviving *= std::min(1.0, ratio);
     intact *= std::min(1.0, ratio);
   }
+  for (const double fraction : {concentrated_load_fraction, heavy_load_fraction}) {
+    if (is_derating_ && profile[reference_bin] < fraction * sampled)
+      survey.max_derated_load = fraction * sampled;
+  }
   outlook.surviving_capacity = surviving;
   outlook.surviving_fraction = surviving / intact;
   account.quota.efficiency = is_derating_ && sampled < infinity
@@ -434,11 +438,16 @@ double grow_quota(const Survey& survey) {
   const double required = survey.account->get_required();
   if (required <= quota.reserved) return 0;
   const double waiting_load =
-      required * survey.waiting_count / std::max(1U, survey.account->minimum_counts.total);
+      std::min(required * survey.waiting_count / std::max(1U, survey.account->minimum_counts.total),
+               std::max(0.0, survey.max_derated_load - required));
   const double target =
       quota.is_verified ? get_target_quota(required, quota.limit, waiting_load) : required;
+  // After a more exact search, the earlier reservations can carry less than they were made for.
+  const float derating = quota.efficiency[reference_bin];
+  const float previous_derating = std::exchange(quota.reserved_derating, derating);
+  const double carried_load = quota.reserved * (derating / std::max(derating, previous_derating));
   for (const auto& [sample, links] : survey.instants)
-    sample->ledger.reserve_load(links, quota.efficiency, target - quota.reserved);
+    sample->ledger.reserve_load(links, quota.efficiency, target - carried_load);
   for (const auto& [area, links] : survey.areas) area->is_changed = true;
   quota.overdraft = std::max(0.0, target - quota.limit);
   return target - std::exchange(quota.reserved, target);

@@ -27,6 +27,8 @@ struct Survey {
   double free_capacity = 0;  ///< In the ledgers, at the time of the survey.
   /// The tile's further requests that the caller has.
   std::size_t waiting_count = 0;
+  /// A derated efficiency holds only up to this load, from which a survey searches more exactly.
+  double max_derated_load = std::numeric_limits<double>::infinity();
   std::size_t growth_index = 0;  ///< The caller's count of reservations at that time.
   std::size_t work = 0;          ///< In links. Only its sum over one call is deterministic.
 };

@@ -72,6 +72,23 @@ TEST(WholeNetworkForecast, BatchAdmitsAsManyAsSingleRequests) {
   }
 }
 
+TEST(WholeNetworkForecast, BatchUnderADenseSkyLeavesNoShortfall) {
+  const Network network = make_test_network(
+      {.shell = {.satellite_count = 12'000, .plane_count = 120, .phasing = 1}, .cell_count = 0});
+  const std::vector<AdmissionLoad> loads = draw_loads({10, 20}, 60, 25'000);
+  CapacityForecast forecast(network, {}, ForecastHorizon{24h});
+  CapacityForecast successor(network, {}, ForecastHorizon{24h});
+  const std::vector<AdmissionVerdict> verdicts = decide_requests(forecast, loads);
+  for (std::size_t index = 0; index < loads.size(); ++index) {
+    if (verdicts[index].admitted) successor.add_load(loads[index]);
+  }
+  double excess_count = 0;
+  for (const Shortfall& shortfall : successor.find_shortfalls(0))
+    excess_count += shortfall.excess_count;
+  EXPECT_LT(excess_count, 0.01 * count_admitted(verdicts));
+  EXPECT_LT(count_admitted(verdicts), std::ssize(loads));
+}
+
 TEST(WholeNetworkForecast, FullCityDelaysNoDistantRequest) {
   const Network network = make_test_network({.cell_count = 0});
   CapacityForecast forecast(network, {}, ForecastHorizon{24h});
