@@ -9,8 +9,13 @@ wrong rule is cheapest to change before that. `specs/` therefore has four more m
 |---|---|---|
 | `customers.pml` | Generations, redirects and their notices, transfers, releases, the audit | Yes |
 | `read_leases.pml` | Leases across a failover, incomplete pages and a host's restart | Yes |
+<<<<<<< HEAD
 | `takeover.pml` | A customer host starts elsewhere under a higher assignment number | Yes, with [changes](takeover.md) to the model |
 | `holds.pml` | The registry as the only authority for the capacity of minimums | No |
+=======
+| `takeover.pml` | A customer host starts elsewhere under a higher assignment number | No |
+| `holds.pml` | The registry as the only authority for the capacity of minimums | [Otherwise](holds.md); the model was rewritten |
+>>>>>>> 31b2433d (Test regions without the registry, and plant four violations of holds)
 
 The last two contain the designed rules plus the amendments below. A `WEAKEN_` variant removes each rule or amendment, and Spin must find a counterexample.
 
@@ -38,7 +43,7 @@ Generated users take the same path in the regions, and have no audit. The model 
 | Start a new generation with each redirect of a row that is not admitted | Still fails, after 2.9 million states |
 | That, and the entry keeps the highest sequence number that it has redirected, and decides none up to it | No violation in 11.4 million states (3 regions, 6 generations, 3 moves, 146 s) |
 
-The last is not built. It needs a ledger field, and a terminal that renumbers its request at a redirect. Holds make it more important: a late admission is then also charged.
+The last [is built now](holds.md#late-requests). It needs a ledger field, and a terminal that renumbers its request at a redirect. Holds make it more important: a late admission is then also charged.
 
 The model assumes that no two redirects or transfers of a user have the same epoch. The code takes `transfer_count` from the epoch, and starts from 0 after an obsolete redirect, so two redirects within 100 ms can tie.
 

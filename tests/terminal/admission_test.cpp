@@ -174,6 +174,13 @@ TEST_F(Admission, FollowsARedirectOnlyFromItsCurrentRegion) {
   EXPECT_EQ(reports.at(0).region, RegionId{1});
 }
 
+TEST_F(Admission, FollowsTheRedirectOfARequestUnderItsNextSequenceNumber) {
+  send_answer({.user = user, .sequence = 1, .kind = AnswerKind::redirected, .region = RegionId{1}});
+  run_until(context.get_time() + 100ms);
+  EXPECT_EQ(requests.back().region, RegionId{1});
+  EXPECT_EQ(requests.back().row.sequence, 2);
+}
+
 TEST_F(Admission, RepeatsItsRequestAfterARedirectOfAnEarlierAdmission) {
   send_answer({.user = user, .sequence = 1});
   run_until(100ms);
