@@ -9,13 +9,8 @@ wrong rule is cheapest to change before that. `specs/` therefore has four more m
 |---|---|---|
 | `customers.pml` | Generations, redirects and their notices, transfers, releases, the audit | Yes |
 | `read_leases.pml` | Leases across a failover, incomplete pages and a host's restart | Yes |
-<<<<<<< HEAD
 | `takeover.pml` | A customer host starts elsewhere under a higher assignment number | Yes, with [changes](takeover.md) to the model |
-| `holds.pml` | The registry as the only authority for the capacity of minimums | No |
-=======
-| `takeover.pml` | A customer host starts elsewhere under a higher assignment number | No |
 | `holds.pml` | The registry as the only authority for the capacity of minimums | [Otherwise](holds.md); the model was rewritten |
->>>>>>> 31b2433d (Test regions without the registry, and plant four violations of holds)
 
 The last two contain the designed rules plus the amendments below. A `WEAKEN_` variant removes each rule or amendment, and Spin must find a counterexample.
 
