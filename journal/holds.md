@@ -68,4 +68,5 @@ Eight other cases admit the same counts with both.
 ## Late requests
 
 A region now keeps the highest sequence number that it has redirected, in the ledger's unused value, and decides none up to it. A terminal or the registry follows a redirect under a new number.
+With both rules the model needs no audit, as generated users have none: 2,041,424 states with three regions and five generations.
 The model exempts admitted customers from that, but it has no `recover`: an admitted customer whose two ledgers both redirect then cycled for ever. Its second redirect starts a generation.

@@ -251,7 +251,7 @@ inline deliver_message() {
 #endif
     message.kind = 0
   :: message.kind == scanned_entry ->
-#ifdef WEAKEN_NO_AUDIT
+#ifdef WITHOUT_AUDIT
     message.kind = 0
 #else
     compare_entry()
