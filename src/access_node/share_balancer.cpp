@@ -250,9 +250,18 @@ void ShareBalancer::rotate_turns() {
   }
 }
 
+std::int64_t ShareBalancer::compute_copy_budget() const {
+  const std::int64_t free_units = units_per_beam - get_floor_units() - awaited_units_;
+  // Two units per request keep the beam well away from turns.
+  const std::int64_t share_units =
+      std::min(static_cast<std::int64_t>(copy_share_ * static_cast<double>(free_units)),
+               free_units - 2 * std::int64_t{best_effort_count_});
+  return std::max<std::int64_t>({units_per_beam - copy_level_share_sum_, share_units, 0});
+}
+
 void ShareBalancer::update_copies() {
-  const auto get_spare_units = [&] {
-    return std::max<std::int64_t>(units_per_beam - copy_level_share_sum_, 0) - copy_target_sum_;
+  const auto get_spare_units = [this, budget_units = compute_copy_budget()] {
+    return budget_units - copy_target_sum_;
   };
   const auto update_copy = [&](Entry& entry, int margin_units) {
     if (!entry.request.is_copy) return;

@@ -46,7 +46,8 @@ class ShareBalancer {
 
   explicit ShareBalancer(const Tunables& tunables)
       : tolerance_(static_cast<float>(tunables.share_tolerance)),
-        copy_level_units_(static_cast<float>(tunables.copy_level_units)) {}
+        copy_level_units_(static_cast<float>(tunables.copy_level_units)),
+        copy_share_(tunables.copy_share) {}
 
   /// `request.cap_units` is positive.
   ShareIndex add_request(const ShareRequest& request);
@@ -106,10 +107,13 @@ class ShareBalancer {
   void shrink_targets(float share_fraction);
   void grow_targets();
   void rotate_turns();
+  /// Returns the units that all shared copies together may have.
+  std::int64_t compute_copy_budget() const;
   void update_copies();
 
   float tolerance_;
   float copy_level_units_;
+  double copy_share_;
   WaterLevel water_level_;
   boost::container::flat_map<RegionId, RegionLevel> levels_;
   std::vector<Entry> entries_;

@@ -36,9 +36,12 @@ struct Tunables {
   /// A standby link carries a copy of each minimum: in spare units, or reserved ones if dedicated.
   /// See journal/restore-mechanisms.md.
   bool protection_grants = true;
-  /// Shared copies get the units that other leases leave at this water level. At 10,000 they get
-  /// only idle units. See journal/shared-copies.md.
+  /// Shared copies get the units that other leases leave at this water level. At 10,000 those are
+  /// the idle units. See journal/shared-copies.md.
   std::int64_t copy_level_units = 100;
+  /// Where that is less, they get this fraction of the units that floors leave. See
+  /// journal/five-nines.md.
+  double copy_share = 0.17;
   /// An access node with at least this many links sends a beacon between two maps, so that
   /// terminals detect its failure earlier. See journal/beacons.md.
   std::int64_t beacon_link_count = 4000;
@@ -66,6 +69,7 @@ void visit_tunables(TunablesType& tunables, Visitor&& visit) {
   visit("snapshot_threshold_kib", tunables.snapshot_threshold_kib, 1.0, 1e6);
   visit("protection_grants", tunables.protection_grants, 0.0, 1.0);
   visit("copy_level_units", tunables.copy_level_units, 1.0, 10000.0);
+  visit("copy_share", tunables.copy_share, 0.0, 0.9);
   visit("beacon_link_count", tunables.beacon_link_count, 1.0, 1e9);
 }
 

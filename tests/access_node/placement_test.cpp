@@ -302,7 +302,7 @@ TEST(PlacementRenewalTest, FloorWaitsForOneRenewalOfLongBestEffortGrants) {
 }
 
 TEST(PlacementCopyTest, HighestCopyLevelLeavesCopiesOnlyIdleUnits) {
-  PlacementHarness harness({.copy_level_units = units_per_beam});
+  PlacementHarness harness({.copy_level_units = units_per_beam, .copy_share = 0});
   harness.updates = {{0, make_copy(300)}, {1, make_share(0, 9000)}};
   harness.run_epochs();
   EXPECT_EQ(harness.get_units(0), 300);
@@ -315,19 +315,45 @@ TEST(PlacementCopyTest, HighestCopyLevelLeavesCopiesOnlyIdleUnits) {
   EXPECT_EQ(harness.get_units(0), 300);
 }
 
-TEST_F(PlacementTest, CopyTakesUnitsOnlyFromSharesAboveTheCopyLevel) {
-  updates[0] = make_copy(300);
-  set_shares(1, 90, make_share(0, 500));
-  run_epochs();
-  EXPECT_EQ(get_units(0), 300);
-  EXPECT_GE(get_total_units(), 9750);
-  set_shares(91, 8, make_share(0, 500));
-  run_epochs();
-  EXPECT_EQ(get_units(0), 0);
-  EXPECT_GE(get_total_units(), 9750);
-  set_shares(91, 8, std::nullopt);
-  run_epochs();
-  EXPECT_EQ(get_units(0), 300);
+TEST(PlacementCopyTest, CopyTakesUnitsOnlyFromSharesAboveTheCopyLevel) {
+  PlacementHarness harness({.copy_share = 0});
+  harness.updates[0] = make_copy(300);
+  harness.set_shares(1, 90, make_share(0, 500));
+  harness.run_epochs();
+  EXPECT_EQ(harness.get_units(0), 300);
+  EXPECT_GE(harness.get_total_units(), 9750);
+  harness.set_shares(91, 8, make_share(0, 500));
+  harness.run_epochs();
+  EXPECT_EQ(harness.get_units(0), 0);
+  EXPECT_GE(harness.get_total_units(), 9750);
+  harness.set_shares(91, 8, std::nullopt);
+  harness.run_epochs();
+  EXPECT_EQ(harness.get_units(0), 300);
+}
+
+TEST(PlacementCopyTest, SmallestCopiesOfAFullBeamGetAShareOfWhatFloorsLeave) {
+  PlacementHarness harness({.copy_share = 0.2});
+  harness.set_shares(2, 500, make_share(0, 500));
+  harness.updates[0] = make_copy(700);
+  harness.updates[1] = make_copy(1000);
+  harness.run_epochs();
+  EXPECT_EQ(harness.get_units(0), 700);
+  EXPECT_EQ(harness.get_units(1), 1000);
+  harness.updates[502] = make_share(5000, 5000);
+  harness.run_epochs(5);
+  EXPECT_EQ(harness.get_units(502), 5000);
+  EXPECT_EQ(harness.get_units(0), 700);
+  EXPECT_EQ(harness.get_units(1), 0);
+}
+
+TEST(PlacementCopyTest, CopiesLeaveEachOtherRequestTwoUnits) {
+  PlacementHarness harness({.copy_share = 0.2});
+  harness.set_shares(2, 4800, make_share(0, 500));
+  harness.updates[0] = make_copy(200);
+  harness.updates[1] = make_copy(300);
+  harness.run_epochs();
+  EXPECT_EQ(harness.get_units(0), 200);
+  EXPECT_EQ(harness.get_units(1), 0);
 }
 
 TEST_F(PlacementTest, BecomesIdleWhenTheLastQuarantineEnds) {
