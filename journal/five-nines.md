@@ -1,0 +1,61 @@
+# Five nines: copies on full beams
+
+## Problem
+
+`zanthe-faults.toml` (simulated, seed 11) lost 7,759 of 152 million minimum-rate epochs, or 50.9 per million, against a target of 10. The guards are 402 Gbit/s and a
+5th-percentile rate of 150 kbit/s. The `outages` table attributes the loss:
+
+| Cause | Epochs |
+|---|---|
+| A cell fails in one of the three cities | 2,152 |
+| A satellite fails over a city | 1,895 |
+| A satellite fails or is cut over Europe or India | 3,379 |
+| The first epoch of two storms | 258 |
+| Tunnel exits; other fades | 64; 11 |
+
+All but the last two rows are minimums without a copy, because copies got only the units above `copy_level_units` ([shared-copies.md](shared-copies.md)). A full beam has none.
+The 5th percentile is, in effect, the median best-effort user of Iquitos and Kisangani, so it pays for every copy there.
+
+## Options
+
+Three small scenarios stand in for the full one, which costs 19 core-minutes. Each figure is one simulation with seed 11. *Cities* is `base/cities.toml` for 56 s, with four kills of each
+city's busiest satellite and one of its cell. Its 5th percentile is of the cities' users alone.
+
+| Cities | Lost epochs | Gbit/s | 5th percentile; geometric mean, kbit/s |
+|---|---|---|---|
+| Before | 10,609 | 19.56 | 102; 250 |
+| A minimum on a cell counts ten times | 9,498 | 19.55 | 101; 249 |
+| That, and copies get 22% of what floors leave | 5,602 | 17.68 | 80; 214 |
+| That, and no fade margin for a copy on a full beam | 5,290 | 17.86 | 81; 216 |
+| The same with 14% | 6,196 | 18.25 | 88; 226 |
+| The planner counts the share like idle units: 22%; 14% | 4,314; 5,661 | 17.28; 17.93 | 79; 208 and 88; 222 |
+| The planner prefers idle units, then an unused share: 22%; 18% (chosen, with 17%) | 4,266; 4,832 | 17.44; 17.66 | 79; 208 and 83; 215 |
+
+*Europe* is `benchmarks/scenarios/dense-towns.toml`. *Brazil* has 57,000 users of the same populations around the storm of 6 dB. The rows with 17% have all of the chosen rules above.
+
+| | Europe: lost epochs; Gbit/s | Brazil: lost epochs; Gbit/s |
+|---|---|---|
+| Before | 1,391; 128.75 | |
+| 22%, unknown to the planner | 36; 126.63 | |
+| 22%, counted like idle units | 95; 124.52 | |
+| 17%; a wide margin on beams that are half idle | 52; 126.67 | 144; 13.48 (with 22%) |
+| The same from 1,000 idle units; from 200 | 55; 126.46 | 77; 13.47 and 15; 13.45 |
+| The same wherever idle units carry the copy (chosen) | 58; 126.21 | 0; 13.45 |
+
+- **A share, not a number of units.** It lowers the level of all full beams by the same factor, so the planner's prices keep their order without knowing the copies.
+- **Counting the share like idle units** put Europe's copies on full beams while others were idle, and doubled their cost.
+- **The wide margin** is the lowest modulation with a third of the channel's rate. I first allowed it only on half-idle beams, and the full run's fades hardly fell (269 to 252): Pareto demand leaves few such beams.
+- **The cell factor is an assumption.** It pays only if a cell fails more often than one satellite, as it does in this scenario (about ten times). It moves the minimums to satellites, whose failures then cost about a tenth more.
+
+## Full size
+
+One simulation with seed 11, with 22%, the margin only on half-idle beams, and a planner that ignores the share: 12.8 lost epochs per million, 405.3 Gbit/s, and a 5th percentile of 146 kbit/s.
+The worst tile rose from 99.858% to 99.921%, and was under the storm over Java. Iquitos and Kisangani had 1,310 of the 1,955 lost epochs. [performance.md](../docs/performance.md) has the chosen rules on real processes.
+
+## What is left
+
+In the two full cities, each further point of availability costs best-effort rate at a nearly constant price, so no value of `copy_share` is likely to meet both targets with a margin. A minimum in a city without a copy
+loses one or two epochs per failure, so those tiles stay far below 99.99%. Two ideas are untried:
+
+- Three links with half of the minimum each survive any one failure for half the cost of a copy. Floors, claims and the forecast all assume one whole floor, and a handover would have no free link.
+- The second beacon of an epoch would arrive too late for the standby's map, by calculation.
