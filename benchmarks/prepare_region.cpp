@@ -76,7 +76,8 @@ void prepare_region(const Deployment& deployment, const LaunchOptions& options,
   directory.create_exclusively(serialize_scenario(deployment.scenario));
   directory.write_network(deployment.network);
   directory.write_world(deployment.scenario);
-  write_peer_files(deployment, options, setup, {nodes.begin(), nodes.end()});
+  write_peer_files(directory, make_machine_config(deployment, options, setup), setup.keys,
+                   std::vector(nodes.begin(), nodes.end()), deployment.nodes);
 }
 
 }  // namespace
