@@ -1,6 +1,8 @@
 // The choice of a shared protection copy's beam and modulation.
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "scheduler/allocator.hpp"
 #include "scheduler/planner_fixture.hpp"
 
