@@ -11,9 +11,6 @@ namespace {
 
 /// A fade margin needs room for this many equal floors, because taking it back costs a quarantine.
 constexpr int margin_floor_count = 3;
-/// A shared copy in idle units takes up to this many times the units that it needs, for a
-/// modulation that outlasts the onset of a storm.
-constexpr int max_copy_unit_factor = 3;
 /// Traffic is split onto a further link only for this relative gain in rate.
 constexpr double min_split_gain = 0.2;
 /// A factor that outweighs any difference between the scores of a policy.
@@ -340,15 +337,9 @@ class Allocator {
     lease.protected_node = result_.links.front().node;
   }
 
-  /// A shared copy has a wide fade margin in idle units, and none on a full beam.
+  /// A shared copy has no fade margin on a full beam, where other users would pay for it.
   Cqi choose_copy_cqi(const Candidate& candidate) const {
-    if (!can_carry_copy(candidate)) return candidate.cqi;
-    Cqi cqi = choose_minimum_cqi(candidate);
-    while (max_copy_unit_factor * get_unit_rate_bps(cqi - 1) >= get_unit_rate_bps(candidate.cqi) &&
-           get_units(user_.terms.min_rate_bps, cqi - 1) <= floor_slack_units) {
-      --cqi;
-    }
-    return cqi;
+    return can_carry_copy(candidate) ? choose_minimum_cqi(candidate) : candidate.cqi;
   }
 
   void add_reserving_standby(const Candidate& candidate) {

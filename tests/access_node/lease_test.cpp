@@ -133,18 +133,18 @@ TEST_F(LeaseTest, LeaseInForceIsChosenByFloorThenUnitsThenRecency) {
   EXPECT_EQ(get_units(0), 90);
 }
 
-TEST_F(LeaseTest, DedicatedCopyIsServedInAFullBeamAndASharedOneIsNot) {
-  UserLease dedicated = make_lease(0, 40, 40);
-  UserLease shared = make_standby(1, 30);
+TEST_F(LeaseTest, DedicatedCopyIsServedInAFullBeamAndASharedOneAboveTheCopyShareIsNot) {
+  UserLease dedicated = make_lease(0, 2000, 2000);
+  UserLease shared = make_standby(1, 1500);
   dedicated.lease.protection = shared.lease.protection = true;
   open_session(leader);
   send_plan(leader, {dedicated, shared});
   run_for(100ms);
-  EXPECT_EQ(get_units(1), 30);
+  EXPECT_EQ(get_units(1), 1500);
   EXPECT_EQ(get_grant(1).origin, GrantOrigin::protection);
   for (int user = 2; user < 102; ++user) send_plan(leader, {make_lease(user, 0, 100)});
   run_for(100ms);
-  EXPECT_EQ(get_units(0), 40);
+  EXPECT_EQ(get_units(0), 2000);
   EXPECT_EQ(get_grant(0).origin, GrantOrigin::protection);
   EXPECT_EQ(get_units(1), 0);
 }

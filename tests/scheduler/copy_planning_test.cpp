@@ -40,10 +40,10 @@ class CopyPlanningTest : public PlannerTest {
   }
 };
 
-TEST_P(CopyPlanningTest, CopyInIdleUnitsOutlastsAFadeOfTenDecibels) {
+TEST_P(CopyPlanningTest, CopyPrefersIdleUnitsAndHasTheFadeMarginThere) {
   const PlannedLink copy = plan_copy({make_candidate(2001, 0, 100), make_candidate(2002, 1100, 0)});
   EXPECT_EQ(copy.node, AccessNodeId{2002});
-  EXPECT_EQ(get_cqi_threshold_db(channel_cqi) - get_cqi_threshold_db(copy.lease.cqi), 10);
+  EXPECT_EQ(copy.lease.cqi, channel_cqi - 1);
 }
 
 TEST_P(CopyPlanningTest, CopyOnFullBeamsTakesTheUnusedShareWithoutAMargin) {
