@@ -31,7 +31,7 @@ city's busiest satellite and one of its cell. Its 5th percentile is of the citie
 | The planner counts the share like idle units: 22%; 14% | 4,314; 5,661 | 17.28; 17.93 | 79; 208 and 88; 222 |
 | The planner prefers idle units, then an unused share: 22%; 18% (chosen, with 17%) | 4,266; 4,832 | 17.44; 17.66 | 79; 208 and 83; 215 |
 
-*Europe* is `benchmarks/scenarios/dense-towns.toml`. *Brazil* has 57,000 users of the same populations around the storm of 6 dB. The rows with 17% have all of the chosen rules above.
+*Europe* is `benchmarks/scenarios/dense-towns.toml`. *Brazil* has 57,000 users of the same populations around the storm of 6 dB. The rows with 17% have all of the chosen rules above, and a wide fade margin for some copies.
 
 | | Europe: lost epochs; Gbit/s | Brazil: lost epochs; Gbit/s |
 |---|---|---|
@@ -40,11 +40,13 @@ city's busiest satellite and one of its cell. Its 5th percentile is of the citie
 | 22%, counted like idle units | 95; 124.52 | |
 | 17%; a wide margin on beams that are half idle | 52; 126.67 | 144; 13.48 (with 22%) |
 | The same from 1,000 idle units; from 200 | 55; 126.46 | 77; 13.47 and 15; 13.45 |
-| The same wherever idle units carry the copy (chosen) | 58; 126.21 | 0; 13.45 |
+| The same wherever idle units carry the copy | 58; 126.21 | 0; 13.45 |
 
 - **A share, not a number of units.** It lowers the level of all full beams by the same factor, so the planner's prices keep their order without knowing the copies.
 - **Counting the share like idle units** put Europe's copies on full beams while others were idle, and doubled their cost.
 - **The wide margin** is the lowest modulation with a third of the channel's rate. I first allowed it only on half-idle beams, and the full run's fades hardly fell (269 to 252): Pareto demand leaves few such beams.
+  Without that limit it removed Brazil's whole loss, but **I withdrew it** (it is in commit 806244f3). A lease's `reserve_units` is both the copy's size and its failure headroom, so the larger copies made access nodes
+  reject reservations: two cells admitted 287 of the 360 minimums that fit. It needs a separate field for the size, and would then gain about 1.7 per million, and the worst tiles under storms.
 - **The cell factor is an assumption.** It pays only if a cell fails more often than one satellite, as it does in this scenario (about ten times). It moves the minimums to satellites, whose failures then cost about a tenth more.
 
 ## Full size
