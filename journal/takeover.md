@@ -57,6 +57,8 @@ Most of an outage is the 1.5 s of silence. Hosts with more than 1,000 customers 
 - A restarted host refuses map sessions for four epochs, because its previous process can have acknowledged them. A successor would have lost 200 ms to that rule, so it counts from the process's start.
 - The checker derived a customer's host by dividing its identifier, which is right only for generated users.
 
+Found by an existing test: the throttle of an overloaded host ended once that host was too late to poll for 1 s. Its polls were up to 3.9 s apart, so its report now lasts 5 s.
+
 ## Left
 
 - The quarantine is per session, so links with one-epoch grants lose two epochs. Per link it would cost nothing, but needs maps that omit some links.

@@ -6,6 +6,8 @@ namespace {
 constexpr int max_rows_per_page = 1000;
 constexpr Duration confirmation_interval = 100ms;
 constexpr Duration host_silence_timeout = 1s;
+/// The more a host is overloaded, the later it polls, so its report outlasts a silence of seconds.
+constexpr Duration overload_report_lifetime = 5s;
 
 template <typename Actions>
 void run_due_actions(Actions& actions, std::uint64_t limit) {
@@ -92,6 +94,12 @@ bool HostFeed::is_responsive(TerminalHostId host) const {
   const auto found = hosts_.find(get_assigned_instance(host));
   return found != hosts_.end() &&
          environment_.get_time() < found->second.poll_time + host_silence_timeout;
+}
+
+bool HostFeed::is_overloaded(TerminalHostId host) const {
+  const auto found = hosts_.find(get_assigned_instance(host));
+  return found != hosts_.end() && found->second.is_overloaded &&
+         environment_.get_time() < found->second.poll_time + overload_report_lifetime;
 }
 
 InstanceStatus HostFeed::get_instance_status(NodeAddress instance) const {

@@ -36,9 +36,7 @@ class HostFeed {
   bool is_cache_damaged(TerminalHostId host) const {
     return hosts_.contains(to_address(host)) && hosts_.at(to_address(host)).is_cache_damaged;
   }
-  bool is_overloaded(TerminalHostId host) const {
-    return is_responsive(host) && hosts_.at(get_assigned_instance(host)).is_overloaded;
-  }
+  bool is_overloaded(TerminalHostId host) const;
   Assignment get_started_assignment(TerminalHostId host) const {
     return started_assignments_.contains(host) ? started_assignments_.at(host) : 0;
   }
