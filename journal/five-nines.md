@@ -45,7 +45,7 @@ city's busiest satellite and one of its cell. Its 5th percentile is of the citie
 - **A share, not a number of units.** It lowers the level of all full beams by the same factor, so the planner's prices keep their order without knowing the copies.
 - **Counting the share like idle units** put Europe's copies on full beams while others were idle, and doubled their cost.
 - **The wide margin** is the lowest modulation with a third of the channel's rate. I first allowed it only on half-idle beams, and the full run's fades hardly fell (269 to 252): Pareto demand leaves few such beams.
-  Without that limit it removed Brazil's whole loss, but **I withdrew it** (it is in commit 806244f3). A lease's `reserve_units` is both the copy's size and its failure headroom, so the larger copies made access nodes
+  Without that limit it removed Brazil's whole loss, but **I withdrew it** (it is in commit ed4f09a8). A lease's `reserve_units` is both the copy's size and its failure headroom, so the larger copies made access nodes
   reject reservations: two cells admitted 287 of the 360 minimums that fit. It needs a separate field for the size, and would then gain about 1.7 per million, and the worst tiles under storms.
 - **The cell factor is an assumption.** It pays only if a cell fails more often than one satellite, as it does in this scenario (about ten times). It moves the minimums to satellites, whose failures then cost about a tenth more.
 
