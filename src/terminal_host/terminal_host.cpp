@@ -165,8 +165,9 @@ void TerminalHost::handle_call(const rpc::Ticket& ticket, const std::string& req
     return host.endpoint.send_reply(
         ticket, host.cache.list_legacy_terminals(call.first_legacy_user()).SerializeAsString());
   }
-  handle_query(call.query(), [&host, ticket](const wire::HostAnswer& answer) {
-    host.endpoint.send_reply(ticket, answer.SerializeAsString());
+  // A waiting query outlives the components if the assignment changes.
+  handle_query(call.query(), [this, ticket](const wire::HostAnswer& answer) {
+    instance_->endpoint.send_reply(ticket, answer.SerializeAsString());
   });
 }
 
