@@ -10,6 +10,7 @@ def test_host_starts_from_the_intact_copy(program, tmp_path):
     with start_ring(program, tmp_path) as (cluster, client):
         client.create_terminal(0, 10)
         path = cluster.directory / "data" / CUSTOMER_HOST / "terminals.log"
+        wait_until(path.exists)
         contents = bytearray(path.read_bytes())
         contents[40] ^= 1
         cluster.crash_launcher()

@@ -24,8 +24,12 @@ std::set<UserId> find_minimums(const history::RecordingGap& gap, UserSpan users)
     });
     for (const auto& [user, rows] : rows_by_user) {
       const AdmissionHistory admissions = replay_admissions(rows);
+      // A host with an empty disk learns only after the gap that its user was admitted.
+      const std::optional<AdmissionRecord>& first = admissions.acknowledgement;
+      const bool was_admitted = first && first->time >= gap.end && first->admission_epoch > 0 &&
+                                first->admission_epoch < get_epoch(gap.end);
       if (admissions.terms.highest_min_rate_bps > 0 &&
-          !(admissions.admitted_times & TimeSpan{gap.start, gap.end}).is_empty())
+          (was_admitted || !(admissions.admitted_times & TimeSpan{gap.start, gap.end}).is_empty()))
         minimums.insert(user);
     }
   }
