@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "history/history_reader.hpp"
 #include "simulator/simulator.hpp"
 
 namespace skylease {
@@ -49,7 +50,24 @@ class CpuShortageTest : public testing::TestWithParam<ShortageCase> {
         }
       }
     };
-    simulate_deployment(Deployment(parse_scenario(scenario_toml)), options);
+    history = simulate_deployment(Deployment(parse_scenario(scenario_toml)), options).history;
+  }
+
+  /// All access nodes run while a terminal host is short of CPU time, so it has nothing to repair.
+  static Time get_stable_time() {
+    return GetParam().role == Role::terminal_host ? shortage_start : shortage_end + 3s;
+  }
+
+  /// Counts the links that ended from `start` on because their node seemed to have failed.
+  int count_failed_links(Time start) const {
+    int link_count = 0;
+    for (const RecordFile& file : history.files) {
+      HistoryReader(file).visit_rows<LinkRecord>([&](const LinkRecord& link) {
+        link_count += link.end >= start && (link.end_reason == LinkEndReason::map_timeout ||
+                                            link.end_reason == LinkEndReason::no_gateway);
+      });
+    }
+    return link_count;
   }
 
   double get_increase(const std::string& name, Time start, Time end) const {
@@ -57,6 +75,7 @@ class CpuShortageTest : public testing::TestWithParam<ShortageCase> {
   }
 
   std::map<Time, Metrics> totals;
+  RunHistory history;
 };
 
 TEST_P(CpuShortageTest, ServiceAndLoadReturnToNormal) {
@@ -66,13 +85,17 @@ TEST_P(CpuShortageTest, ServiceAndLoadReturnToNormal) {
   EXPECT_LT(get_increase("reports_total", shortage_end + 4s, shortage_end + 6s),
             1.25 * get_increase("reports_total", shortage_start - 2s, shortage_start));
   EXPECT_LT(get_increase("restores_total", shortage_end + 3s, shortage_end + 6s), 30);
-  EXPECT_EQ(get_increase("lost_links_total", shortage_end + 3s, shortage_end + 6s), 0);
+  EXPECT_EQ(count_failed_links(get_stable_time()), 0);
   if (GetParam().role != Role::terminal_host) return;
-  // All access nodes ran, so the host has nothing to repair.
   EXPECT_GT(recovered.at("withheld_maps_total"), 0);
   EXPECT_EQ(get_increase("map_sessions_total", shortage_start, shortage_end + 6s), 0);
-  EXPECT_EQ(get_increase("lost_links_total", shortage_start, shortage_end + 6s), 0);
   EXPECT_LT(get_increase("restores_total", shortage_start, shortage_end + 6s), 300);
+}
+
+/// An expected failure, which known_issues/test_stored_failures.py runs: single links last until
+/// their satellite sets.
+TEST_P(CpuShortageTest, DISABLED_NoLinkIsLost) {
+  EXPECT_EQ(get_increase("lost_links_total", get_stable_time(), shortage_end + 6s), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(, CpuShortageTest,

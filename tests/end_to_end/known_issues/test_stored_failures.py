@@ -1,9 +1,10 @@
 """Scenarios and seeds that break a promise in the simulator."""
 
+import subprocess
 from pathlib import Path
 
 import pytest
-from expected_failure import mark_known_issue
+from expected_failure import assert_promise, mark_known_issue
 from search_replay import assert_search_passes
 
 SEARCH_DIRECTORY = Path(__file__).resolve().parents[2] / "fault_search"
@@ -26,3 +27,12 @@ REPLAYS = {
 @pytest.mark.parametrize("name", REPLAYS)
 def test_stored_scenario_keeps_promises(program, name):
     assert_search_passes(program, *REPLAYS[name])
+
+
+@mark_known_issue("in and after a CPU shortage, single links last until their satellite sets")
+def test_cpu_shortage_loses_no_link(program):
+    result = subprocess.run(
+        [program.parent / "tests/controller/controller_test", "--gtest_also_run_disabled_tests",
+         "--gtest_filter=CpuShortageTest.DISABLED_NoLinkIsLost/*"], capture_output=True, text=True)
+    assert "4 tests from 1 test suite ran" in result.stdout, result.stdout
+    assert_promise(result.returncode == 0, result.stdout)
