@@ -52,6 +52,9 @@ and admits while (N - 1) times that count still fits. Sending these loads throug
 
 I blamed the second row on a tile's limit that outlives the neighbour's growth. Fixing that left 256. [The cause](one-forecast.md) was that published best effort lacked the correction for weak links; with it the count is 247.
 
+The remaining 4 to 6% above one region are mostly an error of the comparison, which counted after 8 s. One region then has 233 and 238 (seeds 1 and 2), and after 45 s, when refused users have
+asked again, 242 and 243. Two regions stay at 247 and 248. With the towns 3 s apart, so without any race, they admit 239 to 240 and one region 225 to 230. The test now counts after 45 s.
+
 ## Admissions
 
 Admitted users and, of those, minimums, with locks and with holds. One simulation each, with the file's seed. The second program also has the other changes of that day, such as the forecast's threads.

@@ -7,7 +7,7 @@ SCENARIO = """
 shells = [{{ satellites = 48, planes = 1, phasing = 0, inclination_deg = 1 }}]
 gateways = [{{ lat_deg = 0, lon_deg = 9 }}, {{ lat_deg = 4, lon_deg = 22 }},
             {{ lat_deg = -4, lon_deg = -2 }}]
-run = {{ duration_s = 8, warmup_s = 4 }}
+run = {{ duration_s = {duration_s}, warmup_s = 4 }}
 scheduler = {{ region_user_count = {region_user_count}, best_effort_floor_kbps = 5000 }}
 """
 POPULATION = """
@@ -20,10 +20,11 @@ area = {{ lat_deg = 0, lon_deg = {lon_deg}, radius_km = 1 }}
 """
 
 
-def count_admissions(program, directory, region_user_count, faults="", is_best_effort=False):
+def count_admissions(program, directory, region_user_count, faults="", is_best_effort=False,
+                     duration_s=8):
     min_rate_share = 0 if is_best_effort else 1
     path = directory / f"{region_user_count}.toml"
-    path.write_text(SCENARIO.format(region_user_count=region_user_count)
+    path.write_text(SCENARIO.format(region_user_count=region_user_count, duration_s=duration_s)
                     + "".join(POPULATION.format(lon_deg=lon_deg, min_rate_share=min_rate_share)
                               for lon_deg in (9.3, 10.7))
                     + faults)
