@@ -18,3 +18,6 @@ log rows. Snapshots, copies, listings and the reconciliation read the tombstone,
 **What remains.** A tombstone and the dense tables take about 160 bytes, so about 160 MB once a host has used all its identifiers. A restart loads every deleted terminal in full, until it has read all regions.
 
 **Tests.** `DeletedTerminalTest`.
+
+**Noise in the test.** Over 40,000 deletions its figure varied from 139 to 294 bytes, against a limit of 256, also at ef17624. Another trim 3 s after the last deletion changed nothing (171 to 262). The measured
+pass now has 120,000 deletions and the same limit, and gives 176 to 196.

@@ -52,7 +52,7 @@ city's busiest satellite and one of its cell. Its 5th percentile is of the citie
 ## Full size
 
 One simulation with seed 11, with 22%, the margin only on half-idle beams, and a planner that ignores the share: 12.8 lost epochs per million, 405.3 Gbit/s, and a 5th percentile of 146 kbit/s.
-The worst tile rose from 99.858% to 99.921%, and was under the storm over Java. Iquitos and Kisangani had 1,310 of the 1,955 lost epochs. [performance.md](../docs/performance.md) has the chosen rules on real processes.
+The worst tile rose from 99.858% to 99.921%, and was under the storm over Java. Iquitos and Kisangani had 1,310 of the 1,955 lost epochs. The chosen rules have no full-size figure yet.
 
 ## What is left
 

@@ -86,6 +86,9 @@ TEST_P(CpuShortageTest, ServiceAndLoadReturnToNormal) {
             1.25 * get_increase("reports_total", shortage_start - 2s, shortage_start));
   EXPECT_LT(get_increase("restores_total", shortage_end + 3s, shortage_end + 6s), 30);
   EXPECT_EQ(count_failed_links(get_stable_time()), 0);
+  if (GetParam().role == Role::access_node || GetParam().role == Role::controller) {
+    EXPECT_EQ(get_increase("lost_links_total", get_stable_time(), shortage_end + 6s), 0);
+  }
   if (GetParam().role != Role::terminal_host) return;
   EXPECT_GT(recovered.at("withheld_maps_total"), 0);
   EXPECT_EQ(get_increase("map_sessions_total", shortage_start, shortage_end + 6s), 0);

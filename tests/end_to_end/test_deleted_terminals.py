@@ -9,13 +9,13 @@ from ring_cluster import start_ring
 
 
 def test_deleted_terminals_free_memory(program, tmp_path):
-    batch_size, batch_count = 1000, 40
+    batch_size, batch_count = 1000, 120
     with start_ring(program, tmp_path) as (cluster, client):
         paths = [Path(f"/proc/{pid}/status") for name, pid
                  in find_node_processes(cluster.directory).items() if "terminal-host" in name]
         sizes_kib = []
-        for _ in range(2):  # The first pass fills the allocator's pools.
-            for _ in range(batch_count):
+        for count in (40, batch_count):  # The first pass fills the allocator's pools.
+            for _ in range(count):
                 states = client.create_terminals([{"lat_deg": 0, "lon_deg": 10}] * batch_size)
                 client.delete_terminals(state.user for state in states)
             time.sleep(5)

@@ -54,6 +54,8 @@ add_replay_tests(cases/host-crash-in-election.toml)
 add_replay_tests(cases/failover-under-12000-satellites.toml)
 # Regressions of the realistic classes.
 add_replay_tests(full_beams/*.toml --reseeds 2)
+# What former failures' seeds meant before a generator changed.
+add_replay_tests(former_seeds/*.toml)
 # Seed 1 of the class `single` is known_failures/departures_leave_spare_units_in_rain.toml.
 add_test(NAME fault_search.quick_seeds.single
   COMMAND fault_search --class single --seed 2 --count 7 --jobs 1 --no-charge-work)
