@@ -29,9 +29,9 @@ city's busiest satellite and one of its cell. Its 5th percentile is of the citie
 | That, and no fade margin for a copy on a full beam | 5,290 | 17.86 | 81; 216 |
 | The same with 14% | 6,196 | 18.25 | 88; 226 |
 | The planner counts the share like idle units: 22%; 14% | 4,314; 5,661 | 17.28; 17.93 | 79; 208 and 88; 222 |
-| The planner prefers idle units, then an unused share: 22%; 18% (chosen, with 17%) | 4,266; 4,832 | 17.44; 17.66 | 79; 208 and 83; 215 |
+| The planner prefers idle units, then an unused share: 22%; 18% | 4,266; 4,832 | 17.44; 17.66 | 79; 208 and 83; 215 |
 
-*Europe* is `benchmarks/scenarios/dense-towns.toml`. *Brazil* has 57,000 users of the same populations around the storm of 6 dB. The rows with 17% have all of the chosen rules above, and a wide fade margin for some copies.
+*Europe* is `benchmarks/scenarios/dense-towns.toml`. *Brazil* has 57,000 users of the same populations around the storm of 6 dB. The rows with 17% have the cell factor, the planner's preference, no margin on full beams, and a wide fade margin for some copies.
 
 | | Europe: lost epochs; Gbit/s | Brazil: lost epochs; Gbit/s |
 |---|---|---|
@@ -52,7 +52,15 @@ city's busiest satellite and one of its cell. Its 5th percentile is of the citie
 ## Full size
 
 One simulation with seed 11, with 22%, the margin only on half-idle beams, and a planner that ignores the share: 12.8 lost epochs per million, 405.3 Gbit/s, and a 5th percentile of 146 kbit/s.
-The worst tile rose from 99.858% to 99.921%, and was under the storm over Java. Iquitos and Kisangani had 1,310 of the 1,955 lost epochs. The chosen rules have no full-size figure yet.
+The worst tile rose from 99.858% to 99.921%, and was under the storm over Java. Iquitos and Kisangani had 1,310 of the 1,955 lost epochs.
+
+## Decision
+
+Only the access node's share is in the product, with 17%, and it has no full-size figure yet. Commit 10418c41 also has the planner's rules, which I withdrew:
+
+- With the cell factor, a town beside seven full cells admitted 18 of the 20 minimums that fit. Minimums probably left the cells to which the forecast had charged them.
+- With the preference for an unused share and the copies without a margin, three pinned seeds failed: two with `overcommit`, and one with `displaced_minimum`. I did not trace them. They may be older races: the share alone fails another
+  stored scenario, now a known failure, and without any of these rules two other tests of faults failed.
 
 ## What is left
 

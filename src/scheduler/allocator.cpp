@@ -165,10 +165,6 @@ class Allocator {
                user_.terms.min_rate_bps;
   }
 
-  bool fits_copy_share(const Candidate& candidate) const {
-    return get_units(user_.terms.min_rate_bps, candidate.cqi) <= candidate.free_copy_share_units;
-  }
-
   Cqi choose_minimum_cqi(const Candidate& candidate) const {
     const bool has_room =
         fits_minimum_with_margin(candidate) &&
@@ -316,17 +312,13 @@ class Allocator {
     float rank = 1 + weight / (weight + static_cast<float>(variate));
     // Each condition outweighs all that follow it.
     const PlannedLink* link = candidate.link;
-    if (!candidate.avoided) rank += 256;
-    if (candidate.visible_epochs > max_handover_lead_epochs) rank += 128;
-    if (reserves && candidate.is_durable()) rank += 64;
+    if (!candidate.avoided) rank += 128;
+    if (candidate.visible_epochs > max_handover_lead_epochs) rank += 64;
+    if (reserves && candidate.is_durable()) rank += 32;
     if (reserves && (link ? fits_minimum(candidate) : fits_minimum_with_margin(candidate)))
-      rank += 32;
-    if (reserves && fits_minimum_with_margin(candidate)) rank += 16;
-    if (reserves && can_carry_copy(candidate)) {
-      rank += 8;
-    } else if (reserves && fits_copy_share(candidate)) {
-      rank += 4;
-    }
+      rank += 16;
+    if (reserves && fits_minimum_with_margin(candidate)) rank += 8;
+    if (reserves && can_carry_copy(candidate)) rank += 4;
     if (link) rank += 2;
     if (reserves && link && link->lease.cqi > 0 && link->lease.beam == candidate.beam) rank += 1;
     return rank;
@@ -335,11 +327,6 @@ class Allocator {
   void reserve_minimum(Lease& lease) const {
     lease.reserve_units = clamp_to_beam(get_units(user_.terms.min_rate_bps, lease.cqi));
     lease.protected_node = result_.links.front().node;
-  }
-
-  /// A shared copy has no fade margin on a full beam, where other users would pay for it.
-  Cqi choose_copy_cqi(const Candidate& candidate) const {
-    return can_carry_copy(candidate) ? choose_minimum_cqi(candidate) : candidate.cqi;
   }
 
   void add_reserving_standby(const Candidate& candidate) {
@@ -355,8 +342,7 @@ class Allocator {
       add_traffic_link(candidate, cqi, floor_units, split_units);
     } else {
       add_link(candidate,
-               {candidate.beam, protects && !is_dedicated ? choose_copy_cqi(candidate) : cqi,
-                clamp_to_beam(floor_units), clamp_to_beam(floor_units)});
+               {candidate.beam, cqi, clamp_to_beam(floor_units), clamp_to_beam(floor_units)});
     }
     result_.links.back().lease.protection = protects;
     if (!is_dedicated) reserve_minimum(result_.links.back().lease);

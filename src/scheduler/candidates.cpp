@@ -8,9 +8,6 @@
 namespace skylease::scheduler {
 namespace {
 
-/// A cell depends on local power and backhaul, and never sets, so each of its failures hits the
-/// same users. See journal/five-nines.md.
-constexpr int cell_risk_factor = 10;
 /// How far a user can be from its reported position: rounding on the wire, or travel.
 constexpr double fixed_position_error_km = 0.02;
 constexpr double moving_position_error_km = 0.6;
@@ -259,17 +256,11 @@ CellRole CandidateFinder::Search::get_cell_role(AccessNodeId node, const Vec3& p
   candidate.free_floor_units = beam.get_free_floor_units();
   candidate.idle_units = beam.water.get_idle_units();
   candidate.free_copy_units = candidate.idle_units - beam.copy_units;
-  candidate.free_copy_share_units =
-      static_cast<int>(finder_.tunables_.copy_share * candidate.free_floor_units) - beam.copy_units;
   candidate.node_minimum_count = node.get_minimum_count();
-  if (candidate.cell_role == CellRole::none && !finder_.network_.is_satellite(candidate.node))
-    candidate.node_minimum_count *= cell_risk_factor;
   if (candidate.link && candidate.link->lease.beam == candidate.beam) {
     const Lease& lease = candidate.link->lease;
     candidate.free_floor_units = std::max(candidate.free_floor_units, 0) + lease.floor_units;
-    const int own_copy_units = lease.protection ? lease.reserve_units : 0;
-    candidate.free_copy_units += own_copy_units;
-    candidate.free_copy_share_units += own_copy_units;
+    if (lease.protection) candidate.free_copy_units += lease.reserve_units;
     if (lease.cap_units > 0) candidate.share_units = beam.water.get_level();
     if (candidate.share_units >= units_per_beam) candidate.idle_units += lease.cap_units;
   }

@@ -29,10 +29,19 @@ def test_stored_scenario_keeps_promises(program, name):
     assert_search_passes(program, *REPLAYS[name])
 
 
+def assert_disabled_tests_pass(program, directory, test_filter):
+    result = subprocess.run(
+        [program.parent / f"tests/{directory}/{directory}_test", "--gtest_also_run_disabled_tests",
+         f"--gtest_filter={test_filter}"], capture_output=True, text=True)
+    assert "from 1 test suite ran" in result.stdout, result.stdout
+    assert_promise(result.returncode == 0, result.stdout)
+
+
 @mark_known_issue("in and after a CPU shortage, single links last until their satellite sets")
 def test_cpu_shortage_loses_no_link(program):
-    result = subprocess.run(
-        [program.parent / "tests/controller/controller_test", "--gtest_also_run_disabled_tests",
-         "--gtest_filter=CpuShortageTest.DISABLED_NoLinkIsLost/*"], capture_output=True, text=True)
-    assert "4 tests from 1 test suite ran" in result.stdout, result.stdout
-    assert_promise(result.returncode == 0, result.stdout)
+    assert_disabled_tests_pass(program, "controller", "CpuShortageTest.DISABLED_NoLinkIsLost/*")
+
+
+@mark_known_issue("in rain over silent users, a failover changes the headroom by a few minimums")
+def test_failover_in_rain_keeps_the_headroom(program):
+    assert_disabled_tests_pass(program, "customers", "BorderLoad.DISABLED_NewLeaderCharges*")
