@@ -1,0 +1,45 @@
+# Where the time goes
+
+The job runs in real time, so a run's length is fixed. What can be short or long is the CPU time for one second of service, and the time of
+each phase that users wait for. Each section is one full-size run, made before the next speed work was chosen.
+
+```sh
+benchmarks/sample_time.py --output times.csv -- skylease run scenarios/zanthe-faults.toml --seed 30101 --output out
+```
+
+`sample_time.py` reads every thread's user, system and run-queue time from the kernel every 2 s. Phases come from `export admissions`, `export epochs` and the report.
+On one machine, the "machines" of a phase are the node processes that take part in it.
+
+## 2 million users at 28c99c20
+
+`zanthe-faults`, seed 30101, one run on a virtual machine with 32 AMD EPYC cores and no other job but the sampler and 20 s of `perf`: 1,462 processes, 140 s.
+Valid, 0 violations, 25.2 lost epochs per million, worst tile 99.917%, 402.2 Gbit/s, 5th percentile 152 kbit/s, 7.2 GiB.
+
+| Phase | Limit, and how it is counted | Half | 90% | Slowest 1% | Last | Why the last were last |
+|---|---|---|---|---|---|---|
+| Arrivals, by blocks of 50,000 users: the last admission of those who asked in the first 10 s | 10.2 s: the arrivals, a round trip and a commit | 11.08 s | 11.13 s | | 52.5 s | A fault of the workload: 68 users had no coverage until then |
+| One best-effort request | 0.2 s: two round trips of 100 ms, to the leader and to its quorum | 330 ms | 376 ms | 387 ms | | Waiting for the next planning pass |
+| One request for a minimum | 0.4 s: two more, to the registry and to its quorum | 1,079 ms | 1,230 ms | 1,286 ms | 1,826 ms | Waiting for others. 99.97% of the slowest 1% of all requests are minimums, and their median is the same in every second of the arrivals, so it is no queue |
+| A planning pass, over 10 leaders, in the median epoch | 0.14 ms: 0.014 cores in [the roofline](roofline.md), over 10 leaders | 4.6 ms | 6.8 ms | 13.5 ms of all passes | 7.7 ms; 60.6 ms once | More work in single epochs. The leaders' means are even, 4.5 to 6.2 ms |
+| A failover, 8 of them | About 0.3 s: detection, then round trips for the vote and the fence | 522 ms | | | 627 ms | Waiting for round trips: 117 to 231 ms for the vote, and up to 324 ms more for the leases |
+| The restore of a minimum after a fault | 0 with a copy; 100 ms, one map, without | 0 ms | | 251 ms | 251 ms | A fault: a cut takes longest to detect |
+
+Cores, as means from 20 to 138 s, and in brackets during the arrivals:
+
+| Role | Computing | In the kernel, mostly sending and waking | Waiting for a CPU | Threads on disk | Busiest thread | CPU seconds per process: half; 90%; most |
+|---|---|---|---|---|---|---|
+| 1,327 access nodes | 3.36 (3.85) | 1.90 (2.12) | 18.8 (26.2) | 0 | 5% | 0.42; 1.12; 2.7 |
+| 40 terminal hosts | 2.90 (3.85) | 0.76 (1.25) | 4.0 (7.4) | 0.02 | 25% (30%) | 13.1; 16.9; 29.0 |
+| 50 controllers | 0.98 (2.99) | 0.35 (1.34) | 1.7 (6.8) | 0 (2.4) | 20% (26%) | 1.4; 14.8; 17.4 |
+| 40 gateways | 0.52 (0.63) | 0.61 (0.67) | 3.3 (4.7) | 0 | 6% | 3.8; 5.1; 6.4 |
+| 5 registry replicas | 0.05 (0.49) | 0.03 (0.30) | 0.1 (2.0) | 0 (0.4) | 5% (20%) | |
+| All | 7.8 (11.8) | 3.7 (5.7) | 27.9 (47.1) | | | |
+
+All other time is sleep until the next timer or message. The hypervisor took 1.1 cores.
+
+**The nodes use 11.5 cores. The limit is 1.1 for the work alone, and about 5.5 with one process per node and today's protocol logic.**
+
+- The machine is 42% busy, yet access nodes wait for a CPU 3.6 times as long as they run. They work at the same instants of an epoch, so the peak within an epoch
+  is what delays maps, and not the mean.
+- An access node runs its loop 3.7 times and sends 8.9 datagrams per epoch. The profile is flat: the largest function, `WorldRadio::get_best_snr_db`, has 3.8% of the busy samples, and `malloc` 3.0%.
+- No thread is near a whole core, so there is no long tail of work at this size. The nodes need less work each, and minimums need fewer waits in a row.
