@@ -17,7 +17,7 @@ Valid, 0 violations, 25.2 lost epochs per million, worst tile 99.917%, 402.2 Gbi
 
 | Phase | Limit, and how it is counted | Half | 90% | Slowest 1% | Last | Why the last were last |
 |---|---|---|---|---|---|---|
-| Arrivals, by blocks of 50,000 users: the last admission of those who asked in the first 10 s | 10.2 s: the arrivals, a round trip and a commit | 11.08 s | 11.13 s | | 52.5 s | A fault of the workload: 68 users had no coverage until then |
+| Arrivals, by blocks of 50,000 users: the last admission of those who asked in the first 10 s | 10.2 s: the arrivals, a round trip and a commit | 11.08 s | 11.13 s | | 52.5 s | The workload: 6 users lost their coverage just as they asked |
 | One best-effort request | 0.2 s: two round trips of 100 ms, to the leader and to its quorum | 330 ms | 376 ms | 387 ms | | Waiting for the next planning pass |
 | One request for a minimum | 0.4 s: two more, to the registry and to its quorum | 1,079 ms | 1,230 ms | 1,286 ms | 1,826 ms | Waiting for others. 99.97% of the slowest 1% of all requests are minimums, and their median is the same in every second of the arrivals, so it is no queue |
 | A planning pass, over 10 leaders, in the median epoch | 0.14 ms: 0.014 cores in [the roofline](roofline.md), over 10 leaders | 4.6 ms | 6.8 ms | 13.5 ms of all passes | 7.7 ms; 60.6 ms once | More work in single epochs. The leaders' means are even, 4.5 to 6.2 ms |
