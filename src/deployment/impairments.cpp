@@ -69,11 +69,12 @@ NodeAddress get_next_hop(const Envelope& envelope, NodeAddress sender) {
   return get_adjacent_node(envelope, sender, envelope.destination);
 }
 
-Impairments::Impairments(const Network& network, NodeAddress address, std::uint64_t seed)
+Impairments::Impairments(const Network& network, NodeAddress address, std::uint64_t seed,
+                         topology::SatelliteMeshCache* mesh_cache)
     : network_(&network),
       address_(address),
       random_(seed, to_filter_key(address)),
-      path_delays_(network, Random(random_.draw_bits())) {}
+      path_delays_(network, Random(random_.draw_bits()), mesh_cache) {}
 
 Impairments::ArrivalTimes Impairments::draw_arrival_times(const Envelope& envelope, Time now) {
   if (is_radio_path(envelope)) {

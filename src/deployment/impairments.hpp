@@ -24,7 +24,9 @@ class Impairments {
   /// Empty for a lost datagram, two times for a duplicated one.
   using ArrivalTimes = boost::container::static_vector<Time, 2>;
 
-  Impairments(const Network& network, NodeAddress address, std::uint64_t seed);
+  /// `mesh_cache`, if any, is shared by the nodes of this process.
+  Impairments(const Network& network, NodeAddress address, std::uint64_t seed,
+              topology::SatelliteMeshCache* mesh_cache = nullptr);
 
   void set_conditions(wire::NodeConditions conditions) { conditions_ = std::move(conditions); }
   const wire::NodeConditions& get_conditions() const { return conditions_; }

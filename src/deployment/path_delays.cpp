@@ -27,7 +27,8 @@ Duration PathDelays::get_delay(const Envelope& envelope, Time now) {
                                                              : envelope.gateway.value();
   const NodeAddress access_end = is_uplink ? envelope.source : envelope.destination;
   if (!access_legs_ || now >= access_legs_expiry_) {
-    access_legs_.emplace(*network_, is_uplink ? Role::access_node : Role::gateway, now);
+    access_legs_.emplace(*network_, is_uplink ? Role::access_node : Role::gateway, now,
+                         mesh_cache_);
     access_legs_expiry_ = draw_expiry(now);
   }
   const Duration access_delay =

@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
+#include <future>
 #include <map>
 #include <span>
+#include <thread>
 
 #include "scenario/layout_change.hpp"
 #include "topology/avoidance.hpp"
@@ -67,46 +70,56 @@ std::optional<double> compute_median_pass_s(const Network& network, const World&
   return to_seconds(lengths[lengths.size() / 2]);
 }
 
-/// Accumulates the coverage of one population.
-class CoverageSampler {
- public:
-  CoverageSampler(const Network& network, const std::vector<Vec3>& positions)
-      : tile_centres_(get_tile_centres(positions)) {
-    for (const Vec3& position : positions) {
-      cell_counts_.push_back(std::ranges::count_if(
-          network.cells, [&](const GroundCell& cell) { return cell.covers_point(position); }));
+/// The number of satellites that cover each of some tiles, at each sampled instant.
+using SatelliteCounts = std::map<TileId, std::vector<std::ptrdiff_t>>;
+
+constexpr std::size_t instant_count = survey_duration / visibility_step;
+
+void count_satellites(const Network& network, std::size_t instant, SatelliteCounts& counts) {
+  const IntervalFrames frames(network, get_epoch(std::int64_t(instant) * visibility_step));
+  for (auto& [tile, tile_counts] : counts) {
+    const Vec3 centre = get_tile_centre(tile);
+    const Penalties penalties = frames.compute_penalties(centre);
+    tile_counts[instant] =
+        std::ranges::count_if(frames.get_motions(), [&](const SatelliteMotion& motion) {
+          return is_above_mask(*motion.start, centre) && !penalties.is_avoided(motion.satellite);
+        });
+  }
+}
+
+/// Fills `counts` for the tiles that it has.
+void count_satellites(const Network& network, SatelliteCounts& counts) {
+  std::atomic<std::size_t> next_instant = 0;
+  const auto count_remaining = [&] {
+    for (std::size_t instant = next_instant++; instant < instant_count; instant = next_instant++)
+      count_satellites(network, instant, counts);
+  };
+  std::vector<std::future<void>> workers;
+  for (unsigned index = 1; index < std::thread::hardware_concurrency(); ++index)
+    workers.push_back(std::async(std::launch::async, count_remaining));
+  count_remaining();
+  for (std::future<void>& worker : workers) worker.get();
+}
+
+PopulationCoverage summarize_coverage(const Network& network, std::span<const Vec3> positions,
+                                      const SatelliteCounts& counts) {
+  double node_total = 0;
+  double uncovered_count = 0;
+  double single_node_count = 0;
+  for (const Vec3& position : positions) {
+    const std::ptrdiff_t cell_count = std::ranges::count_if(
+        network.cells, [&](const GroundCell& cell) { return cell.covers_point(position); });
+    for (const std::ptrdiff_t satellite_count : counts.at(get_tile(position))) {
+      const std::ptrdiff_t node_count = cell_count + satellite_count;
+      node_total += node_count;
+      uncovered_count += node_count == 0;
+      single_node_count += node_count == 1;
     }
   }
-
-  void add_instant(const IntervalFrames& frames) {
-    for (std::size_t index = 0; index < tile_centres_.size(); ++index) {
-      const Penalties penalties = frames.compute_penalties(tile_centres_[index]);
-      const auto covers_tile = [&](const SatelliteMotion& motion) {
-        return is_above_mask(*motion.start, tile_centres_[index]) &&
-               !penalties.is_avoided(motion.satellite);
-      };
-      const std::ptrdiff_t node_count =
-          cell_counts_[index] + std::ranges::count_if(frames.get_motions(), covers_tile);
-      ++sample_count_;
-      node_total_ += node_count;
-      uncovered_count_ += node_count == 0;
-      single_node_count_ += node_count == 1;
-    }
-  }
-
-  PopulationCoverage get_coverage() const {
-    return {node_total_ / sample_count_, uncovered_count_ / sample_count_,
-            single_node_count_ / sample_count_};
-  }
-
- private:
-  std::vector<Vec3> tile_centres_;
-  std::vector<std::ptrdiff_t> cell_counts_;
-  double sample_count_ = 0;
-  double node_total_ = 0;
-  double uncovered_count_ = 0;
-  double single_node_count_ = 0;
-};
+  const double sample_count = positions.size() * instant_count;
+  return {node_total / sample_count, uncovered_count / sample_count,
+          single_node_count / sample_count};
+}
 
 void add_zone_failures(const Network& network, std::vector<std::string>& failures) {
   if (network.zones.size() == 1) {
@@ -135,17 +148,17 @@ void add_zone_failures(const Network& network, std::vector<std::string>& failure
 
 std::vector<PopulationCoverage> survey_populations(const Network& network, const World& world,
                                                    std::span<const Population> populations) {
-  std::vector<CoverageSampler> samplers;
+  std::vector<std::vector<Vec3>> samples;
+  SatelliteCounts counts;
   for (const Population& population : populations) {
-    samplers.emplace_back(network,
-                          sample_positions(world, population.first_user, population.spec.count));
+    samples.push_back(sample_positions(world, population.first_user, population.spec.count));
+    for (const Vec3& position : samples.back()) counts[get_tile(position)].resize(instant_count);
   }
-  for (Time time{}; time < survey_duration; time += visibility_step) {
-    const IntervalFrames frames(network, get_epoch(time));
-    for (CoverageSampler& sampler : samplers) sampler.add_instant(frames);
-  }
+  count_satellites(network, counts);
   std::vector<PopulationCoverage> coverages;
-  std::ranges::transform(samplers, std::back_inserter(coverages), &CoverageSampler::get_coverage);
+  coverages.reserve(samples.size());
+  for (const std::vector<Vec3>& positions : samples)
+    coverages.push_back(summarize_coverage(network, positions, counts));
   return coverages;
 }
 

@@ -27,7 +27,7 @@ VirtualProcess::VirtualProcess(const Environment& environment, NodeAddress addre
     : environment_(environment),
       address_(address),
       random_(mix_bits(environment.seed) + to_index(address.role), address.index),
-      impairments_(environment.network, address, random_.draw_bits()),
+      impairments_(environment.network, address, random_.draw_bits(), environment.mesh_cache.get()),
       cpu_(impairments_.get_conditions(), environment.charges_work),
       timer_gate_(make_timer_gate(address.role, start_time)),
       disk_(Random(random_.draw_bits())),

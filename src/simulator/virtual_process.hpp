@@ -42,6 +42,8 @@ struct Environment {
   bool charges_work = false;            ///< If false, computing takes no virtual time.
   ProcessingModel get_processing_time;  ///< If set, it adds to the time of the charged work.
   StallModel get_run_time;              ///< If empty, a node never waits for a CPU.
+  std::shared_ptr<topology::SatelliteMeshCache> mesh_cache =
+      std::make_shared<topology::SatelliteMeshCache>();
 };
 
 /// One node with its socket, clock and disk, across all of its incarnations. It touches nothing

@@ -60,7 +60,19 @@ std::vector<GatewayId> select_lowest_keys(std::vector<GatewayKey> keys, std::siz
   return gateways;
 }
 
+Time round_to_mesh_time(const Network& network, Time time) {
+  if (network.get_satellite_count() <= topology::max_transit_satellite_count) return time;
+  return std::chrono::floor<std::chrono::duration<std::int64_t, std::deca>>(time);
+}
+
 }  // namespace
+
+AccessLegCache::AccessLegCache(const Network& network, Role origin_role, Time time,
+                               topology::SatelliteMeshCache* mesh_cache)
+    : network_(&network),
+      origin_role_(origin_role),
+      time_(round_to_mesh_time(network, time)),
+      mesh_cache_(mesh_cache) {}
 
 Duration AccessLegCache::get_delay(AccessNodeId access_node, GatewayId gateway) {
   const auto [entry, inserted] = delays_.try_emplace({access_node, gateway});
@@ -79,7 +91,10 @@ double AccessLegCache::find_satellite_path_km(const Vec3& satellite, GatewayId g
   const Vec3& site = network_->get_gateway(gateway).get_position(time_);
   const double direct_km = topology::get_feeder_link_km(site, satellite);
   if (std::isfinite(direct_km)) return direct_km;
-  if (!mesh_) mesh_.emplace(*network_, time_);
+  if (!mesh_) {
+    mesh_ = mesh_cache_ ? mesh_cache_->get_mesh(*network_, time_)
+                        : std::make_shared<topology::SatelliteMesh>(*network_, time_);
+  }
   if (origin_role_ == Role::gateway) {
     const auto [paths, inserted] = gateway_paths_.try_emplace(gateway);
     if (inserted) paths->second = mesh_->search_from_site(site);
@@ -87,7 +102,7 @@ double AccessLegCache::find_satellite_path_km(const Vec3& satellite, GatewayId g
   }
   if (!satellite_paths_) {
     satellite_paths_ = mesh_->search_from_satellite(satellite);
-    mesh_->discard_links();
+    mesh_ = std::make_shared<topology::SatelliteMesh>(mesh_->copy_without_links());
   }
   return mesh_->get_path_to_site_km(*satellite_paths_, site);
 }

@@ -31,9 +31,10 @@ inline int get_backoff_factor(const Network& network,
 class AccessLegCache {
  public:
   /// Searches start at the end that has `origin_role`. If that is `access_node`, all calls must
-  /// name the same access node.
-  AccessLegCache(const Network& network, Role origin_role, Time time)
-      : network_(&network), origin_role_(origin_role), time_(time) {}
+  /// name the same access node. With a subset of transit satellites, `time` is rounded down to
+  /// 10 s, so that all nodes can use the same meshes. `mesh_cache` can be null.
+  AccessLegCache(const Network& network, Role origin_role, Time time,
+                 topology::SatelliteMeshCache* mesh_cache = nullptr);
 
   Duration get_delay(AccessNodeId access_node, GatewayId gateway);
 
@@ -43,7 +44,8 @@ class AccessLegCache {
   const Network* network_;
   Role origin_role_;
   Time time_;
-  std::optional<topology::SatelliteMesh> mesh_;
+  topology::SatelliteMeshCache* mesh_cache_;
+  std::shared_ptr<const topology::SatelliteMesh> mesh_;
   std::optional<topology::SatelliteMesh::PathLengths> satellite_paths_;
   boost::unordered_flat_map<GatewayId, topology::SatelliteMesh::PathLengths> gateway_paths_;
   boost::unordered_flat_map<std::pair<AccessNodeId, GatewayId>, Duration> delays_;

@@ -138,4 +138,17 @@ SatelliteMesh::PathLengths SatelliteMesh::search_paths(PathLengths lengths_km) c
   return lengths_km;
 }
 
+std::shared_ptr<const SatelliteMesh> SatelliteMeshCache::get_mesh(const Network& network,
+                                                                  Time time) {
+  constexpr std::size_t max_mesh_count = 8;
+  std::unique_lock lock(mutex_);
+  if (const auto found = meshes_.find(time); found != meshes_.end()) return found->second;
+  lock.unlock();
+  auto mesh = std::make_shared<const SatelliteMesh>(network, time);
+  lock.lock();
+  meshes_.try_emplace(time, mesh);
+  if (meshes_.size() > max_mesh_count) meshes_.erase(meshes_.begin());
+  return mesh;
+}
+
 }  // namespace skylease::topology

@@ -2,6 +2,9 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <map>
+#include <memory>
+#include <mutex>
 #include <vector>
 
 #include "topology/network.hpp"
@@ -35,18 +38,31 @@ class SatelliteMesh {
 
   PathLengths search_from_satellite(const Vec3& satellite) const;
   PathLengths search_from_site(const Vec3& site) const;
-  /// Frees most of the memory. No search may follow.
-  void discard_links() { links_ = decltype(links_)(); }
+  /// Returns a much smaller mesh, in which no search may run.
+  SatelliteMesh copy_without_links() const { return SatelliteMesh(positions_); }
 
   // These return infinity where there is no path.
   double get_path_to_satellite_km(const PathLengths& lengths_km, const Vec3& satellite) const;
   double get_path_to_site_km(const PathLengths& lengths_km, const Vec3& site) const;
 
  private:
+  explicit SatelliteMesh(std::vector<Vec3> positions) : positions_(std::move(positions)) {}
+
   PathLengths search_paths(PathLengths lengths_km) const;
 
   std::vector<Vec3> positions_;  ///< Ascending by x.
   std::vector<boost::container::small_vector<Link, 10>> links_;
+};
+
+/// Lets the nodes of one process share the meshes of the latest instants. Thread-safe.
+class SatelliteMeshCache {
+ public:
+  /// `network` is the same in all calls.
+  std::shared_ptr<const SatelliteMesh> get_mesh(const Network& network, Time time);
+
+ private:
+  std::mutex mutex_;
+  std::map<Time, std::shared_ptr<const SatelliteMesh>> meshes_;
 };
 
 }  // namespace skylease::topology

@@ -221,6 +221,21 @@ std::vector<Duration> compute_symmetric_delays(const Network& network, GatewayId
   return delays;
 }
 
+TEST(RelayPaths, SharedMeshesGiveTheDelaysOfPrivateMeshes) {
+  const Network network{
+      .satellites = make_walker_satellites("large", {.satellite_count = 6000, .plane_count = 60}),
+      .gateways = {{"only", ZoneId{}, to_position({20, 30})}}};
+  topology::SatelliteMeshCache mesh_cache;
+  for (int index = 0; index < 40; ++index) {
+    const auto node = to_id<AccessNodeId>(index * 149);
+    const Time time = index * 3300ms - 2s;
+    EXPECT_EQ(
+        AccessLegCache(network, Role::access_node, time, &mesh_cache).get_delay(node, GatewayId{}),
+        AccessLegCache(network, Role::access_node, time).get_delay(node, GatewayId{}));
+  }
+  EXPECT_EQ(mesh_cache.get_mesh(network, 120s), mesh_cache.get_mesh(network, 120s));
+}
+
 TEST(RelayPaths, AreNeverFasterThanLightWithASubsetOfTransitSatellites) {
   const Network network{
       .satellites = make_walker_satellites("large", {.satellite_count = 6000, .plane_count = 60}),
