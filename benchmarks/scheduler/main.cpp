@@ -173,8 +173,9 @@ class Benchmark {
 
  private:
   void start_planner() {
-    planner_ = std::make_unique<Planner>(network_, tunables_, get_policy(options_.policy),
-                                         RegionId{}, views_.emplace(network_), epoch_);
+    planner_ = std::make_unique<Planner>(
+        network_, tunables_, get_policy(options_.policy), RegionId{},
+        views_.emplace(network_, RegionId{}, tunables_.load_limits), epoch_);
     planner_->start_at(epoch_);
   }
 

@@ -32,7 +32,7 @@ class Controller final : public Node, private raft::Host {
                       static_cast<std::size_t>(options_.tunables.snapshot_threshold_kib) << 10,
                   .is_group_unused = network.get_region(region_).first_epoch == Region::inactive},
                  std::exchange(options_.disk, {}), *this, context.get_time()),
-        views_(network, &context),
+        views_(network, region_, options_.tunables.load_limits, &context),
         environment_{network, options_, context, region_, replica_, ledger_, views_},
         peers_(environment_, find_member_index(options_.address).value()),
         gateways_(environment_),

@@ -38,6 +38,13 @@ float get_node_weight(const Candidate& candidate) {
   return ratio * ratio * ratio * ratio;
 }
 
+/// Under a dense sky, many satellites have room for a minimum, and most are avoided within minutes.
+float get_view_weight(const Candidate& candidate) {
+  constexpr float half_weight_epochs = 1500;
+  const auto visible_epochs = static_cast<float>(candidate.visible_epochs);
+  return visible_epochs / (visible_epochs + half_weight_epochs);
+}
+
 class Allocator {
  public:
   Allocator(const UserState& user, std::span<Candidate> candidates, const Tunables& tunables,
@@ -80,6 +87,8 @@ class Allocator {
       if (user_.has_minimum()) score *= get_floor_weight(candidate) * get_node_weight(candidate);
       if (user_.has_minimum() && policy.follows_load) score *= get_margin_efficiency(candidate);
       if (link) score *= get_link_preference(user_, tunables_);
+      if (!link && user_.has_minimum() && user_.tile_table->is_partial())
+        score *= get_view_weight(candidate);
       if (!candidate.is_durable()) {
         score *= static_cast<float>(candidate.valid_epochs) / tier_factor;
       } else if (link && link->carries_minimum() && user_.blocks_minimum &&

@@ -14,13 +14,12 @@ constexpr double moving_position_error_km = 0.6;
 constexpr int moving_cell_visible_epochs = 600;
 constexpr int uncontended_idle_units = units_per_beam / 5;
 
-/// Limits `candidate` to what also holds on the tile of `next_view`.
-void restrict_to_next_tile(Candidate& candidate, const TileView& next_view, float loss_db,
-                           Epoch epoch) {
+/// Limits `candidate` to what also holds on the next tile, where its satellite has `next_passes`.
+void restrict_to_next_tile(Candidate& candidate, std::span<const BeamPass> next_passes,
+                           float loss_db, Epoch epoch) {
   int valid_epochs = uncertain_valid_epochs;
   int visible_epochs = uncertain_valid_epochs;
-  for (const BeamPass& pass :
-       std::ranges::equal_range(next_view.passes, candidate.node, {}, &BeamPass::access_node)) {
+  for (const BeamPass& pass : next_passes) {
     if (!is_plannable(pass.start_epoch, pass.end_epoch, epoch)) continue;
     visible_epochs = static_cast<int>(pass.set_epoch - epoch);
     if (pass.beam != candidate.beam) continue;
@@ -44,9 +43,10 @@ class CandidateFinder::Search {
                                                : &finder.views_.get_view(user.next_tile, epoch)),
         scope_(scope),
         epoch_(epoch) {
-    const std::size_t max_count = tile_.get_passes().size() + tile_.get_cells().size();
-    if (finder.candidates_.size() < max_count) finder.candidates_.resize(max_count);
-    begin_ = end_ = finder.candidates_.data();
+    // The role of a cell depends on the number of usable satellites.
+    if (tile_.is_partial() && user.has_minimum() && !tile_.get_cells().empty())
+      finder.sampler_.get_prefix(tile_);
+    reserve_candidates();
   }
 
   std::span<Candidate> collect_candidates();
@@ -62,6 +62,16 @@ class CandidateFinder::Search {
     return std::ranges::find(begin_, end_, node, &Candidate::node) != end_;
   }
 
+  /// Call after the tile has gained passes.
+  void reserve_candidates() {
+    const std::size_t max_count = tile_.get_passes().size() + tile_.get_cells().size();
+    if (finder_.candidates_.size() >= max_count) return;
+    const std::ptrdiff_t count = end_ - begin_;
+    finder_.candidates_.resize(max_count);
+    begin_ = finder_.candidates_.data();
+    end_ = begin_ + count;
+  }
+
   void add_sampled_satellites();
   /// Returns false if the sampled candidates might not serve the user. Extends later samples if
   /// they are contended.
@@ -69,6 +79,7 @@ class CandidateFinder::Search {
   /// `link` is the user's link to the access node, or null.
   void add_node(AccessNodeId node, const PlannedLink* link);
   void add_pass(const TilePass& pass, const PlannedLink* link);
+  void apply_next_tile(Candidate& candidate);
   void add_cell(AccessNodeId node, const PlannedLink* link);
   CellRole get_cell_role(AccessNodeId node, const Vec3& position) const;
   /// Adds the load to `*end_`, whose geometry and link are set, and keeps it if it is usable.
@@ -80,8 +91,8 @@ class CandidateFinder::Search {
   const TileView* next_view_;
   SearchScope scope_;
   Epoch epoch_;
-  Candidate* begin_;
-  Candidate* end_;
+  Candidate* begin_ = finder_.candidates_.data();
+  Candidate* end_ = begin_;
 };
 
 std::span<Candidate> CandidateFinder::find_candidates(const UserState& user, SearchScope scope,
@@ -144,6 +155,7 @@ void CandidateFinder::Search::add_sampled_satellites() {
   for (const AccessNodeId node : finder_.sampler_.draw_sample(tile_)) {
     if (!find_link(user_.links, node)) add_node(node, nullptr);
   }
+  reserve_candidates();
   // Continuing in the region's order keeps its links on few satellites.
   std::size_t count = 0;
   for (const AccessNodeId node : finder_.sampler_.rank_satellites(tile_)) {
@@ -154,6 +166,11 @@ void CandidateFinder::Search::add_sampled_satellites() {
 
 [[gnu::always_inline]] inline void CandidateFinder::Search::add_node(AccessNodeId node,
                                                                      const PlannedLink* link) {
+  if (tile_.is_partial()) {
+    if (finder_.nodes_[to_index(node)].status == NodeStatus::disconnected) return;
+    tile_.include_satellite(finder_.views_, node);
+    reserve_candidates();
+  }
   const std::span<const TilePass> passes = tile_.find_passes(node);
   for (const TilePass& pass : passes) add_pass(pass, link);
   if (passes.empty() && tile_.has_cell(node)) add_cell(node, link);
@@ -169,8 +186,19 @@ void CandidateFinder::Search::add_sampled_satellites() {
            .valid_epochs = pass.end_offset - offset,
            .visible_epochs = pass.set_offset - offset,
            .link = link};
-  if (next_view_) restrict_to_next_tile(*end_, *next_view_, user_.satellite_loss_db, epoch_);
+  if (next_view_) apply_next_tile(*end_);
   complete_candidate();
+}
+
+void CandidateFinder::Search::apply_next_tile(Candidate& candidate) {
+  std::span<const BeamPass> passes =
+      std::ranges::equal_range(next_view_->passes, candidate.node, {}, &BeamPass::access_node);
+  std::vector<BeamPass> omitted_passes;
+  if (passes.empty() && !next_view_->nearby_satellites.empty()) {
+    omitted_passes = finder_.views_.compute_omitted_passes(user_.next_tile, epoch_, candidate.node);
+    passes = omitted_passes;
+  }
+  restrict_to_next_tile(candidate, passes, user_.satellite_loss_db, epoch_);
 }
 
 bool CandidateFinder::Search::accept_sample() {

@@ -81,7 +81,7 @@ class CandidateFinder {
         tunables_(tunables),
         views_(views),
         nodes_(nodes),
-        sampler_(network, region, tunables.load_limits) {}
+        sampler_(network, region, tunables.load_limits, views) {}
 
   /// Returns the beams of connected access nodes that a plan sent in `epoch` can use. The result
   /// is valid until the next search. The user's tile table is that of `epoch`.

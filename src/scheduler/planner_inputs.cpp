@@ -154,7 +154,8 @@ void Planner::store_report(UserIndex index, const TerminalReport& report, std::u
   user.uplink_node = uplink_node;
   user.demand_bps = user.terms.limit_rate(report.demand_bps);
   user.next_tile = report.next_tile.value_or(report.tile);
-  if (has_started_ && user.next_tile != user.tile) views_.request_view(user.next_tile, epoch_);
+  if (has_started_ && user.next_tile != user.tile)
+    views_.request_view(user.next_tile, epoch_, {satellite_sample_size});
   user.satellite_loss_db = report.satellite_loss_db;
   user.cell_loss_db = report.cell_loss_db;
   user.moving = report.moving;
@@ -390,7 +391,8 @@ void Planner::queue_users_of_avoided_satellites() {
     }
     const auto is_setting = [&](const PlannedLink& link) {
       const std::span<const TilePass> passes = tile.find_passes(link.node);
-      return !passes.empty() && tile.get_first_epoch() + passes.front().set_offset == set_epoch;
+      return passes.empty() ? tile.omits_satellite(link.node)
+                            : tile.get_first_epoch() + passes.front().set_offset == set_epoch;
     };
     if (std::ranges::any_of(user.links, is_setting))
       queue_user(index, user.has_minimum() ? Priority::handover : Priority::link_expiry);
@@ -450,6 +452,7 @@ void Planner::mark_needed_nodes(TileTable& tile) {
     if (!needs_node(node)) needed_nodes_.insert(node);
     needed_until_epochs_[to_index(node)] = epoch_ + needed_epochs;
   };
+  if (tile.is_partial()) std::ranges::for_each(tile.get_nearby_satellites(), mark_node);
   for (const TilePass& pass : tile.get_passes()) mark_node(pass.node);
   for (const AccessNodeId cell : tile.get_cells()) mark_node(cell);
 }

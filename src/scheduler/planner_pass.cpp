@@ -74,14 +74,14 @@ PassResult Planner::run_pass(const std::function<bool()>& is_past_deadline,
       const UserIndex index = queue.pop_front();
       if (to_index(users_[index].queued_priority) != priority) continue;
       users_[index].queued_priority = Priority::none;
-      const std::uint64_t miss_count = views_.get_miss_count();
+      const std::uint64_t computation_count = views_.get_computation_count();
       if (const int delay = plan_user(index); delay > 0) reviews_.set_review(index, epoch_ + delay);
       if (users_[index].is_watched) result_.watched_users.push_back(users_[index].id);
       users_[index].is_watched = false;
       const bool is_last_review =
           priority == to_index(Priority::review) && ++result_.review_count >= max_review_count;
       const bool checks_deadline = ++result_.planned_count % users_per_deadline_check == 0 ||
-                                   views_.get_miss_count() > miss_count;
+                                   views_.get_computation_count() > computation_count;
       if ((checks_deadline && is_past_deadline()) || is_last_review) {
         result_.interrupted_priority = to_id<Priority>(priority);
         return result_;
@@ -114,6 +114,7 @@ int Planner::plan_user(UserIndex index) {
   if (awaits_first_report(user)) return plan_unreported_user(user);
   if (fast_path_.try_change_cap(user)) return 0;
   user.tile_table->update_view(views_, epoch_);
+  for (const PlannedLink& link : user.links) user.tile_table->include_satellite(views_, link.node);
   const bool may_move =
       (joint_allocator_.accepts_user(user) && !user.inherited) || is_dwell_over(user);
   if (!fast_path_.try_plan_user(user, may_move, epoch_, result_.pass)) {
@@ -280,6 +281,7 @@ bool Planner::has_unreachable_node(const TileTable& tile) {
     return get_node(node).status != NodeStatus::responsive;
   };
   return std::ranges::any_of(tile.get_passes(), is_unreachable, &TilePass::node) ||
+         (tile.is_partial() && std::ranges::any_of(tile.get_nearby_satellites(), is_unreachable)) ||
          std::ranges::any_of(tile.get_cells(), is_unreachable);
 }
 

@@ -26,19 +26,24 @@ inline float get_standby_weight(int visible_epochs) {
 /// datagrams with only as many satellites as their traffic needs.
 class SatelliteSampler {
  public:
-  static constexpr std::size_t sample_size = 12;
+  static constexpr std::size_t sample_size = satellite_sample_size;
   using Sample = boost::container::static_vector<AccessNodeId, sample_size>;
 
-  SatelliteSampler(const Network& network, RegionId region, const LoadLimits& limits);
+  SatelliteSampler(const Network& network, RegionId region, const LoadLimits& limits,
+                   ViewCache& views);
 
   /// False if the view is small enough to be searched completely.
   static bool is_sampled(const TileTable& tile, const LoadLimits& limits) {
-    return tile.get_passes().size() > limits.max_unsampled_pass_count;
+    return tile.is_partial() || tile.get_passes().size() > limits.max_unsampled_pass_count;
   }
 
   Sample draw_sample(TileTable& tile);
-  /// Returns the satellites in view, in the region's order of preference.
-  std::span<const AccessNodeId> rank_satellites(TileTable& tile) const;
+  /// Returns the satellites of the prefix, whose passes `tile` then has.
+  std::span<const AccessNodeId> get_prefix(TileTable& tile) const;
+  /// Returns a superset of the satellites in view, in the region's order of preference.
+  std::span<const AccessNodeId> rank_satellites(TileTable& tile) const {
+    return tile.rank_satellites(region_);
+  }
   /// Adds one satellite to the prefix of a tile that has been sampled, up to a limit that follows
   /// the region's size.
   void extend_prefix(TileTable& tile) const;
@@ -61,11 +66,11 @@ class SatelliteSampler {
   }
 
  private:
-  std::uint32_t get_rank(AccessNodeId satellite) const;
   void accumulate_weights(TileTable& tile);
 
   const LoadLimits& limits_;
-  std::uint32_t rank_offset_;
+  ViewCache& views_;
+  RegionId region_;
   std::size_t max_prefix_size_;
   Random random_{0};
   std::vector<float> weights_;

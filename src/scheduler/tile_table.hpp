@@ -21,10 +21,15 @@ struct TilePass {
   std::uint8_t end_offset = 0;
 };
 
+/// The number of satellites that a search compares where many are in view.
+inline constexpr std::size_t satellite_sample_size = 12;
+
 /// The state of `SatelliteSampler` for one tile.
 struct TileSampling {
-  /// The satellites in view, in the region's order of preference. Empty if out of date.
-  std::vector<AccessNodeId> ranked_satellites;
+  /// The first satellites with a pass, in the region's order of preference. Empty if out of date.
+  std::vector<AccessNodeId> prefix;
+  /// How many of the tile's ranked satellites `prefix` was chosen from.
+  std::uint32_t examined_count = 0;
   /// Of the tile's passes and then its cells, as new standbys. Empty if out of date.
   SortedKeys cumulative_weights;
   std::uint16_t total_weight = 0;
@@ -41,12 +46,26 @@ class alignas(64) TileTable {
     if (!has_view(epoch)) copy_view(views.get_view(tile_, epoch));
   }
   /// The same with `ViewCache::request_view`. Returns false if the view is not computed yet.
-  bool request_view(ViewCache& views, Epoch epoch) {
-    const TileView* const view = views.request_view(tile_, epoch);
-    if (view && !has_view(epoch)) copy_view(*view);
-    return view != nullptr;
-  }
+  bool request_view(ViewCache& views, Epoch epoch);
   bool has_view(Epoch epoch) const { return epoch >= first_epoch_ && epoch <= last_epoch_; }
+
+  /// True if `get_passes` can lack satellites of `get_nearby_satellites`.
+  bool is_partial() const { return is_partial_; }
+  /// Requires `is_partial`.
+  std::span<const AccessNodeId> get_nearby_satellites() const { return ranked_satellites_; }
+  /// Returns a superset of the satellites with a pass, in the order of preference of `region`.
+  std::span<const AccessNodeId> rank_satellites(RegionId region);
+  /// True if `node` can have passes that are not computed yet.
+  bool omits_satellite(AccessNodeId node) const {
+    return is_partial_ && find_passes(node).empty() &&
+           std::ranges::count(ranked_satellites_, node) > 0 &&
+           std::ranges::count(unusable_satellites_, node) == 0;
+  }
+  /// Computes the passes of `node` if they are omitted, which invalidates spans of passes. Later
+  /// views include it until it sets.
+  void include_satellite(ViewCache& views, AccessNodeId node) {
+    if (omits_satellite(node)) insert_passes(views, node);
+  }
 
   TileSampling& get_sampling() { return sampling_; }
   Epoch get_first_epoch() const { return first_epoch_; }
@@ -77,14 +96,22 @@ class alignas(64) TileTable {
 
  private:
   void copy_view(const TileView& view);
+  void insert_passes(ViewCache& views, AccessNodeId satellite);
+  void index_passes();
 
   TileId tile_;
+  bool is_partial_ = false;
   Epoch first_epoch_ = std::numeric_limits<Epoch>::max();
   Epoch last_epoch_ = 0;
   std::vector<TilePass> passes_;
   SortedKeys pass_nodes_;
   std::vector<AccessNodeId> cells_;
   TileSampling sampling_;
+  /// For a complete view, it is empty until `rank_satellites` is called.
+  std::vector<AccessNodeId> ranked_satellites_;
+  /// Those for which `insert_passes` found no pass in this view.
+  std::vector<AccessNodeId> unusable_satellites_;
+  SatelliteSelection selection_;
 };
 
 }  // namespace skylease::scheduler

@@ -6,6 +6,7 @@
 #include "core/work.hpp"
 #include "topology/backhaul.hpp"
 #include "topology/beam_grid.hpp"
+#include "topology/closest_approach.hpp"
 
 namespace skylease {
 namespace {
@@ -73,11 +74,8 @@ double get_arc_offset(const Vec3& point, const Vec3& direction) {
 
 /// Returns a lower bound of the angle between two satellites during the interval.
 double get_min_separation_deg(const SkyTrack& first, const SkyTrack& second) {
-  const Vec3 offset = second.start - first.start;
-  const Vec3 change = second.end - first.end - offset;
-  const double approach = -dot(offset, change);
-  const double fraction = approach > 0 ? std::min(1.0, approach / dot(change, change)) : 0;
-  return std::max(0.0, to_degrees(get_length(offset + change * fraction)) - track_tolerance_deg);
+  const double chord = get_min_length(second.start - first.start, second.end - first.end);
+  return std::max(0.0, to_degrees(chord) - track_tolerance_deg);
 }
 
 /// Returns the beams that can cover `point` during the interval. No beam is crossed within one.

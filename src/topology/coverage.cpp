@@ -4,6 +4,7 @@
 #include <map>
 
 #include "core/random.hpp"
+#include "core/work.hpp"
 #include "topology/avoidance_cache.hpp"
 #include "topology/beam_grid.hpp"
 #include "topology/cell_index.hpp"
@@ -30,24 +31,30 @@ Epoch round_down(Epoch epoch, Epoch interval) {
   return epoch - (epoch % interval + interval) % interval;
 }
 
-/// Applies the penalties of the intervals `before` and `after` `middle_epoch`, which span the view.
-void apply_penalties(const Penalties& before, const Penalties& after, Epoch middle_epoch,
-                     TileView& view) {
-  if (before.entries.empty() && after.entries.empty()) return;
-  for (BeamPass& pass : view.passes) {
-    const float before_db = before.get_penalty_db(pass.access_node);
-    const float after_db = after.get_penalty_db(pass.access_node);
-    if (before_db == avoidance_penalty_db)
-      pass.start_epoch = std::max(pass.start_epoch, middle_epoch);
-    if (after_db == avoidance_penalty_db) {
-      pass.end_epoch = std::min(pass.end_epoch, middle_epoch);
-      pass.set_epoch = std::min(pass.set_epoch, middle_epoch);
-    }
-    pass.min_snr_db -= std::max(pass.start_epoch < middle_epoch ? before_db : 0,
-                                pass.end_epoch > middle_epoch ? after_db : 0);
+/// Returns the keyframe within the view that starts at `first_epoch`.
+Epoch get_middle_epoch(Epoch first_epoch) {
+  return round_down(first_epoch, keyframe_interval_epochs) + keyframe_interval_epochs;
+}
+
+TileView make_empty_view(TileId tile, Epoch epoch) {
+  const Epoch first_epoch = get_view_start(tile, epoch);
+  return {.first_epoch = first_epoch, .horizon_epoch = first_epoch + view_length_epochs};
+}
+
+/// Applies the penalties of the intervals before and after `middle_epoch`, which span the view.
+void apply_penalties(float before_db, float after_db, Epoch middle_epoch, BeamPass& pass) {
+  if (before_db == avoidance_penalty_db)
+    pass.start_epoch = std::max(pass.start_epoch, middle_epoch);
+  if (after_db == avoidance_penalty_db) {
+    pass.end_epoch = std::min(pass.end_epoch, middle_epoch);
+    pass.set_epoch = std::min(pass.set_epoch, middle_epoch);
   }
-  std::erase_if(view.passes,
-                [](const BeamPass& pass) { return pass.start_epoch >= pass.end_epoch; });
+  pass.min_snr_db -= std::max(pass.start_epoch < middle_epoch ? before_db : 0,
+                              pass.end_epoch > middle_epoch ? after_db : 0);
+}
+
+void erase_empty_passes(std::vector<BeamPass>& passes) {
+  std::erase_if(passes, [](const BeamPass& pass) { return pass.start_epoch >= pass.end_epoch; });
 }
 
 }  // namespace
@@ -71,16 +78,55 @@ class CoverageCache::Implementation {
     evict_unused_views(epoch);
     std::unique_ptr<TileView>& view = views_[tile];
     if (!view) view = std::make_unique<TileView>();
-    return *view = compute_view(tile, epoch);
+    return *view = compute_view(tile, epoch, SIZE_MAX);
   }
 
-  TileView compute_view(TileId tile, Epoch epoch) {
-    const Epoch first_epoch = get_view_start(tile, epoch);
-    TileView view{.first_epoch = first_epoch,
-                  .horizon_epoch = first_epoch + view_length_epochs,
-                  .cells = find_cells(tile, first_epoch)};
-    compute_passes(tile, get_tile_centre(tile), view);
+  TileView compute_view(TileId tile, Epoch epoch, std::size_t max_satellite_count) {
+    TileView view = make_empty_view(tile, epoch);
+    view.cells = find_cells(tile, view.first_epoch);
+    const Epoch middle_epoch = get_middle_epoch(view.first_epoch);
+    const std::span<const topology::SatelliteArc> arcs = get_arcs(tile, middle_epoch);
+    const Vec3 centre = get_tile_centre(tile);
+    if (arcs.size() > max_satellite_count) {
+      std::vector<AccessNodeId> satellites;
+      satellites.reserve(arcs.size());
+      for (const topology::SatelliteArc& arc : arcs) {
+        if (topology::is_near_point(arc, centre)) satellites.push_back(arc.satellite);
+      }
+      if (satellites.size() > max_satellite_count) {
+        charge_work(Work::satellite_test, arcs.size());
+        view.nearby_satellites = std::move(satellites);
+        return view;
+      }
+    }
+    view.passes.reserve(last_pass_count_ * 9 / 8);
+    for (const topology::SatelliteArc& arc : arcs)
+      topology::append_passes(network_, arc, centre, view);
+    last_pass_count_ = view.passes.size();
+    const Penalties& before = avoidance_.get_penalties(tile, middle_epoch - 1);
+    const Penalties& after = avoidance_.get_penalties(tile, middle_epoch);
+    for (BeamPass& pass : view.passes) {
+      apply_penalties(before.get_penalty_db(pass.access_node),
+                      after.get_penalty_db(pass.access_node), middle_epoch, pass);
+    }
+    erase_empty_passes(view.passes);
     return view;
+  }
+
+  std::vector<BeamPass> compute_passes(TileId tile, Epoch epoch, AccessNodeId satellite) {
+    TileView view = make_empty_view(tile, epoch);
+    const Epoch middle_epoch = get_middle_epoch(view.first_epoch);
+    const std::span<const topology::SatelliteArc> arcs = get_arcs(tile, middle_epoch);
+    const auto arc =
+        std::ranges::lower_bound(arcs, satellite, {}, &topology::SatelliteArc::satellite);
+    if (arc == arcs.end() || arc->satellite != satellite) return {};
+    topology::append_passes(network_, *arc, get_tile_centre(tile), view);
+    if (view.passes.empty()) return {};
+    const float before_db = avoidance_.get_penalty_db(tile, satellite, middle_epoch - 1);
+    const float after_db = avoidance_.get_penalty_db(tile, satellite, middle_epoch);
+    for (BeamPass& pass : view.passes) apply_penalties(before_db, after_db, middle_epoch, pass);
+    erase_empty_passes(view.passes);
+    return std::move(view.passes);
   }
 
   std::vector<AccessNodeId> find_nearby_nodes(TileId tile, Epoch epoch) {
@@ -115,25 +161,28 @@ class CoverageCache::Implementation {
     return cells;
   }
 
-  void compute_passes(TileId tile, const Vec3& centre, TileView& view) {
-    const Epoch middle_epoch =
-        round_down(view.first_epoch, keyframe_interval_epochs) + keyframe_interval_epochs;
+  /// Returns the arcs of the satellites near the group of `tile`, by ascending satellite.
+  std::span<const topology::SatelliteArc> get_arcs(TileId tile, Epoch middle_epoch) {
     evict_distant_keyframes(middle_epoch);
+    const auto [entry, is_new] = arcs_[middle_epoch].try_emplace(get_tile_group(tile));
+    if (!is_new) return entry->second;
     Keyframe& first = get_keyframe(middle_epoch - keyframe_interval_epochs);
     Keyframe& middle = get_keyframe(middle_epoch);
     Keyframe& last = get_keyframe(middle_epoch + keyframe_interval_epochs);
-    view.passes.reserve(last_pass_count_ * 9 / 8);
-    for (const AccessNodeId satellite : middle.find_candidates(tile)) {
+    const std::span<const AccessNodeId> satellites = middle.find_candidates(tile);
+    entry->second.reserve(satellites.size());
+    for (const AccessNodeId satellite : satellites) {
       const std::array frames = {first.find_frame(satellite), middle.find_frame(satellite),
                                  last.find_frame(satellite)};
-      topology::append_passes(network_, {satellite, middle_epoch, frames}, centre, view);
+      entry->second.push_back({satellite, middle_epoch, frames});
     }
-    last_pass_count_ = view.passes.size();
-    const Penalties& before = avoidance_.get_penalties(tile, middle_epoch - 1);
-    apply_penalties(before, avoidance_.get_penalties(tile, middle_epoch), middle_epoch, view);
+    return entry->second;
   }
 
   void evict_distant_keyframes(Epoch middle_epoch) {
+    std::erase_if(arcs_, [&](const auto& entry) {
+      return std::abs(entry.first - middle_epoch) > keyframe_interval_epochs;
+    });
     std::erase_if(keyframes_, [&](const auto& entry) {
       return std::abs(entry.first - middle_epoch) > 2 * keyframe_interval_epochs;
     });
@@ -160,6 +209,9 @@ class CoverageCache::Implementation {
   topology::SatelliteIndex satellites_{network_};
   topology::AvoidanceCache avoidance_{network_, satellites_};
   std::map<Epoch, Keyframe> keyframes_;
+  /// By middle keyframe and tile group. They point into that keyframe and its two neighbours.
+  std::map<Epoch, boost::unordered_flat_map<std::uint32_t, std::vector<topology::SatelliteArc>>>
+      arcs_;
   Epoch next_eviction_epoch_ = 0;
   std::size_t last_pass_count_ = 0;
 };
@@ -173,8 +225,13 @@ const TileView& CoverageCache::get_view(TileId tile, Epoch epoch) {
   return implementation_->get_view(tile, epoch);
 }
 
-TileView CoverageCache::compute_view(TileId tile, Epoch epoch) {
-  return implementation_->compute_view(tile, epoch);
+TileView CoverageCache::compute_view(TileId tile, Epoch epoch, std::size_t max_satellite_count) {
+  return implementation_->compute_view(tile, epoch, max_satellite_count);
+}
+
+std::vector<BeamPass> CoverageCache::compute_passes(TileId tile, Epoch epoch,
+                                                    AccessNodeId satellite) {
+  return implementation_->compute_passes(tile, epoch, satellite);
 }
 
 std::vector<AccessNodeId> CoverageCache::find_nearby_nodes(TileId tile, Epoch epoch) {

@@ -44,6 +44,9 @@ struct TileView {
   /// The ground cells whose lifetime overlaps the view and whose radius may reach into the tile,
   /// ascending.
   std::vector<AccessNodeId> cells;
+  /// Empty unless the view is *partial*. It is then a superset of the satellites with a pass, and
+  /// `passes` has only some of them.
+  std::vector<AccessNodeId> nearby_satellites;
 
   bool operator==(const TileView&) const = default;
 };
@@ -56,8 +59,12 @@ class CoverageCache {
   ~CoverageCache();
 
   /// Returns a view with `first_epoch <= epoch` and `horizon_epoch >= epoch + 35`, as a pure
-  /// function of the arguments. Its cost grows with the square of the satellites in view.
-  TileView compute_view(TileId tile, Epoch epoch);
+  /// function of the arguments. Its cost grows with the square of the satellites in view. If more
+  /// than `max_satellite_count` are near the tile, the view is partial, and has no passes.
+  TileView compute_view(TileId tile, Epoch epoch, std::size_t max_satellite_count = SIZE_MAX);
+  /// Returns the passes of `satellite` in the complete view, in time linear in the satellites in
+  /// view.
+  std::vector<BeamPass> compute_passes(TileId tile, Epoch epoch, AccessNodeId satellite);
   /// Memoizes `compute_view`. The contents are stable until a call for the same tile needs another
   /// view; the reference is valid until the tile has not been requested for 300 epochs.
   const TileView& get_view(TileId tile, Epoch epoch);

@@ -199,16 +199,17 @@ bool spans_orbit_update(const Network& network, const SatelliteArc& arc) {
 
 }  // namespace
 
+bool is_near_point(const SatelliteArc& arc, const Vec3& point) {
+  return std::ranges::any_of(arc.frames, [&](const SatelliteFrame* frame) {
+    return frame != nullptr && is_near_footprint(*frame, point);
+  });
+}
+
 void append_passes(const Network& network, const SatelliteArc& arc, const Vec3& point,
                    TileView& view) {
   charge_work(Work::satellite_test);
-  const auto is_near = [&](const SatelliteFrame* frame) {
-    return frame != nullptr && is_near_footprint(*frame, point);
-  };
+  if (!is_near_point(arc, point)) return;
   const auto [first, middle, last] = arc.frames;
-  if (!is_near(first) && !is_near(middle) && !is_near(last)) {
-    return;
-  }
   charge_work(Work::satellite_pass);
   const Lifetime& lifetime = network.get_satellite(arc.satellite).lifetime;
   const ExactTrack exact(network, arc.satellite, point);

@@ -17,6 +17,9 @@ struct SatelliteArc {
   std::array<const SatelliteFrame*, 3> frames{};
 };
 
+/// Returns false only if the satellite has no pass over `point` between the arc's outer keyframes.
+bool is_near_point(const SatelliteArc& arc, const Vec3& point);
+
 /// Appends the passes over `point` to `view`, whose range lies between the arc's outer keyframes.
 void append_passes(const Network& network, const SatelliteArc& arc, const Vec3& point,
                    TileView& view);

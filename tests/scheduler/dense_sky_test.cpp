@@ -56,7 +56,7 @@ class DenseSkyTest : public testing::Test {
   const Network network = make_test_network(
       {.shell = {.satellite_count = 12'000, .plane_count = 120, .phasing = 1}, .cell_count = 0});
   Tunables tunables;
-  ViewCache views{network};
+  ViewCache views{network, RegionId{}, tunables.load_limits};
   Planner planner{network, tunables, get_policy("price"), RegionId{}, views, 0};
 };
 

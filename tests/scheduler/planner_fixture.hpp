@@ -33,8 +33,8 @@ class PlannerTest : public testing::TestWithParam<std::string> {
   }
 
   void restart_planner() {
-    planner.emplace(network, tunables, get_policy(GetParam()), RegionId{}, views.emplace(network),
-                    epoch);
+    planner.emplace(network, tunables, get_policy(GetParam()), RegionId{},
+                    views.emplace(network, RegionId{}, tunables.load_limits), epoch);
     planner->start_at(epoch);
   }
   void SetUp() override { restart_planner(); }

@@ -50,7 +50,7 @@ class ViewCacheTest : public testing::Test {
   const std::vector<TileId> tiles = find_tiles_within(get_tile_centre(tile), 300);
   Tunables tunables;
   DeferringContext context;
-  ViewCache views{network, &context};
+  ViewCache views{network, RegionId{}, tunables.load_limits, &context};
 };
 
 TEST_F(ViewCacheTest, RequestedViewArrivesWithItsTask) {
