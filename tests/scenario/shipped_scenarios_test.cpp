@@ -35,6 +35,14 @@ TEST(ShippedScenariosTest, FullSizeScenariosHaveTheStatedCounts) {
   }
 }
 
+TEST(ShippedScenariosTest, LargestScenarioHasTheStatedCounts) {
+  const Scenario scenario = load_shipped_scenario("zanthe-25x");
+  EXPECT_EQ(make_world(scenario).get_user_count(), 50'000'000U);
+  EXPECT_EQ(scenario.satellites.size(), 20'000U);
+  EXPECT_EQ(scenario.ground_cells.size(), 7500U);
+  EXPECT_EQ(scenario.gateways.size(), 1000U);
+}
+
 TEST(ShippedScenariosTest, ZantheHasTheStatedLoad) {
   const World world = make_world(load_shipped_scenario("zanthe"));
   std::map<UserKind, std::uint32_t> user_counts;
