@@ -22,3 +22,6 @@ target_link_libraries(prepare_region PRIVATE CLI11::CLI11 skylease_runtime)
 
 add_executable(forecast_benchmark forecast_benchmark.cpp)
 target_link_libraries(forecast_benchmark PRIVATE CLI11::CLI11 skylease_forecast skylease_scenario)
+
+add_executable(prepare_usage prepare_usage.cpp)
+target_link_libraries(prepare_usage PRIVATE CLI11::CLI11 skylease_usage)

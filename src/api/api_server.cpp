@@ -42,7 +42,7 @@ HttpLimits reserve_descriptors() {
 struct Service {
   Service(const std::shared_ptr<runtime::ClusterControl>& control, const TokenStore& tokens,
           WorkerPool& terminal_workers, LauncherStatistics& statistics, RouteWorkers& workers,
-          const fs::path& state_directory)
+          const fs::path& directory, bool is_lasting_host)
       : view(control, statistics), router(tokens, workers) {
     router.add_async_route("GET", "/healthz",
                            [](const RouteRequest&, const HttpResponder& respond) {
@@ -56,7 +56,8 @@ struct Service {
                                   add_listing_routes, add_metrics_routes}) {
       add_routes(router, view);
     }
-    add_fault_routes(router, view, state_directory);
+    add_fault_routes(router, view, is_lasting_host ? directory : fs::path());
+    add_usage_routes(router, view, directory);
     add_terminal_routes(router, view, terminal_workers);
   }
 
@@ -147,7 +148,7 @@ fs::path ApiServer::rotate_token(bool is_read_only, Duration grace_period) {
 void ApiServer::handle_request(HttpRequest request, HttpResponder respond) {
   if (!service_ || service_->view.is_outdated())
     service_ = std::make_shared<Service>(control_, tokens_, terminal_workers_, *statistics_,
-                                         workers_, is_lasting_host_ ? directory_ : fs::path());
+                                         workers_, directory_, is_lasting_host_);
   // A pending request refers to its service, and so keeps it alive.
   const HttpResponder complete_request =
       [this, service = service_, respond = std::move(respond),

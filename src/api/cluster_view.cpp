@@ -165,6 +165,13 @@ wire::HostAnswer ClusterView::query_host(const wire::HostQuery& query) {
   return answer;
 }
 
+wire::UserSnapshot ClusterView::read_user(UserId user) {
+  wire::HostQuery query;
+  query.set_user(to_index(user));
+  query.set_get_user(true);
+  return query_host(query).snapshots(0);
+}
+
 wire::NodeAnswer ClusterView::query_beam(AccessNodeId node, BeamIndex beam) {
   wire::NodeQuery query;
   query.set_beam(beam);

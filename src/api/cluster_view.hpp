@@ -74,6 +74,7 @@ class ClusterView {
 
   // These throw runtime::UnavailableError if the node does not answer.
   wire::HostAnswer query_host(const wire::HostQuery& query);
+  wire::UserSnapshot read_user(UserId user);
   wire::NodeAnswer query_beam(AccessNodeId node, BeamIndex beam);
 
  private:

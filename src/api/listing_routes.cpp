@@ -228,11 +228,8 @@ class FleetPoller {
     for (const auto& [user, member] : scan.members) {
       if (member.scan_number != scan.number) users.push_back(user);
     }
-    wire::HostQuery query;
-    query.set_get_user(true);
     for (const std::uint32_t user : users) {
-      query.set_user(user);
-      const wire::UserSnapshot snapshot = view_.query_host(query).snapshots(0);
+      const wire::UserSnapshot snapshot = view_.read_user(to_id<UserId>(user));
       if (update_member(scan, snapshot, /*is_from_registry=*/false))
         *result.snapshots.Add() = snapshot;
     }

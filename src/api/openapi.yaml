@@ -177,6 +177,42 @@ paths:
           content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/TerminalState"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/terminals/{user}/usage:
+    parameters: [{$ref: "#/components/parameters/User"}]
+    get:
+      operationId: getTerminalUsage
+      summary: The service records of a terminal that the API has created, even if it is deleted
+      parameters:
+        - {$ref: "#/components/parameters/From"}
+        - {$ref: "#/components/parameters/To"}
+        - {$ref: "#/components/parameters/Format"}
+        - {$ref: "#/components/parameters/Table"}
+      responses:
+        "200":
+          description: The totals, each day and each outage
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/TerminalUsage"}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/fleets/{fleet}/usage:
+    parameters: [{$ref: "#/components/parameters/FleetName"}]
+    get:
+      operationId: getFleetUsage
+      summary: The service records of all terminals, for the time in which they were in the fleet
+      parameters:
+        - {$ref: "#/components/parameters/From"}
+        - {$ref: "#/components/parameters/To"}
+        - {$ref: "#/components/parameters/Format"}
+        - {$ref: "#/components/parameters/Table"}
+      responses:
+        "200":
+          description: The totals, each day and each terminal
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/FleetUsage"}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/batch/create:
     post:
       operationId: createTerminals
@@ -381,6 +417,19 @@ components:
         they arrive. The registry remembers the last 1,000,000 changes for 10 minutes
       schema: {type: string, minLength: 1, maxLength: 255}
     Fleet: {name: fleet, in: query, schema: {type: string, minLength: 1}}
+    FleetName: {name: fleet, in: path, required: true, schema: {type: string, minLength: 1}}
+    From:
+      name: from
+      in: query
+      description: The first UTC day, at most 399 days ago. By default, the first of the month of `to`
+      schema: {type: string, format: date}
+    To: {name: to, in: query, description: The last UTC day. By default today, schema: {type: string, format: date}}
+    Format: {name: format, in: query, schema: {type: string, enum: [json, csv], default: json}}
+    Table:
+      name: table
+      in: query
+      description: Only for CSV. A row is a terminal's day, an outage, or a terminal's totals
+      schema: {type: string, enum: [days, outages, terminals], default: days}
 
   responses:
     Batch:
@@ -538,6 +587,89 @@ components:
         is_host_silent:
           description: A terminal host does not answer, so a filter can miss its suspensions
           type: boolean
+
+    Availability:
+      description: >-
+        The time in which a minimum was owed is served_s, outage_s or, without a record, unknown_s.
+        This is served_s over the sum of the first two, or null if both are 0
+      type: number
+      nullable: true
+
+    UsageDay:
+      type: object
+      required: [date, availability, served_s, outage_s, unknown_s, outage_s_by_cause, downlink_bytes, uplink_bytes]
+      properties:
+        date: {type: string, format: date}
+        availability: {$ref: "#/components/schemas/Availability"}
+        served_s: {type: number}
+        outage_s: {type: number}
+        unknown_s: {type: number}
+        outage_s_by_cause: {type: object, additionalProperties: {type: number}}
+        downlink_bytes: {type: integer, format: int64}
+        uplink_bytes: {type: integer, format: int64}
+
+    TerminalUsage:
+      type: object
+      required: [user, name, fleet, from, to, days, outages, availability, served_s, outage_s, unknown_s, outage_s_by_cause, downlink_bytes, uplink_bytes]
+      properties:
+        user: {type: integer}
+        name: {type: string, nullable: true}
+        fleet: {type: string, nullable: true}
+        from: {type: string, format: date}
+        to: {type: string, format: date}
+        availability: {$ref: "#/components/schemas/Availability"}
+        served_s: {type: number}
+        outage_s: {type: number}
+        unknown_s: {type: number}
+        outage_s_by_cause: {type: object, additionalProperties: {type: number}}
+        downlink_bytes: {type: integer, format: int64}
+        uplink_bytes: {type: integer, format: int64}
+        days: {type: array, items: {$ref: "#/components/schemas/UsageDay"}}
+        outages:
+          type: array
+          items:
+            type: object
+            required: [start, start_s, duration_s, cause]
+            properties:
+              start: {type: string, format: date-time}
+              start_s: {type: number}
+              duration_s: {type: number}
+              cause:
+                type: string
+                enum: [platform_down, no_coverage, suspended, access_node_failure, gateway_loss, fade,
+                       signal_loss, missed_grant_map, grant_withdrawn, first_grant, coverage_return, other]
+
+    FleetUsage:
+      type: object
+      required: [fleet, from, to, days, terminals, availability, served_s, outage_s, unknown_s, outage_s_by_cause, downlink_bytes, uplink_bytes]
+      properties:
+        fleet: {type: string}
+        from: {type: string, format: date}
+        to: {type: string, format: date}
+        availability: {$ref: "#/components/schemas/Availability"}
+        served_s: {type: number}
+        outage_s: {type: number}
+        unknown_s: {type: number}
+        outage_s_by_cause: {type: object, additionalProperties: {type: number}}
+        downlink_bytes: {type: integer, format: int64}
+        uplink_bytes: {type: integer, format: int64}
+        days: {type: array, items: {$ref: "#/components/schemas/UsageDay"}}
+        terminals:
+          type: array
+          items:
+            type: object
+            required: [user, name, fleet, availability, served_s, outage_s, unknown_s, outage_s_by_cause, downlink_bytes, uplink_bytes]
+            properties:
+              user: {type: integer}
+              name: {type: string, nullable: true}
+              fleet: {type: string, nullable: true}
+              availability: {$ref: "#/components/schemas/Availability"}
+              served_s: {type: number}
+              outage_s: {type: number}
+              unknown_s: {type: number}
+              outage_s_by_cause: {type: object, additionalProperties: {type: number}}
+              downlink_bytes: {type: integer, format: int64}
+              uplink_bytes: {type: integer, format: int64}
 
     WorstTiles:
       type: object

@@ -60,6 +60,12 @@ std::uint32_t RouteRequest::get_index(const std::string& name, std::uint32_t cou
   return index;
 }
 
+const std::string& RouteRequest::get_fleet() const {
+  const std::string& fleet = path_parameters.at("fleet");
+  if (fleet.empty()) throw HttpError(HttpStatus::not_found, "fleet: expected a name");
+  return fleet;
+}
+
 HttpResponse make_exception_response() {
   try {
     throw;

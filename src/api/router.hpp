@@ -15,6 +15,8 @@ struct RouteRequest : HttpRequest {
 
   /// Returns the path parameter `name`. Throws HttpError unless it is an integer below `count`.
   std::uint32_t get_index(const std::string& name, std::uint32_t count) const;
+  /// Returns the path parameter `fleet`. Throws HttpError if it is empty.
+  const std::string& get_fleet() const;
 };
 
 /// The optional parts of a request that a route honours. The router refuses any other.

@@ -16,6 +16,8 @@ void add_listing_routes(Router& router, ClusterView& view);
 void add_fault_routes(Router& router, ClusterView& view,
                       const std::filesystem::path& state_directory);
 void add_metrics_routes(Router& router, ClusterView& view);
+/// `directory` is the state or output directory.
+void add_usage_routes(Router& router, ClusterView& view, const std::filesystem::path& directory);
 
 /// Returns a text that changes whenever the description in /v1/network does.
 std::string get_network_version(const Network& network, Time now);

@@ -261,10 +261,8 @@ struct ChangeRoute {
 };
 
 HttpResponse get_terminal(ClusterView& view, const RouteRequest& request) {
-  wire::HostQuery query;
-  query.set_user(request.get_index("user", view.get_network().get_end_user()));
-  query.set_get_user(true);
-  const wire::UserSnapshot snapshot = view.query_host(query).snapshots(0);
+  const wire::UserSnapshot snapshot =
+      view.read_user(to_id<UserId>(request.get_index("user", view.get_network().get_end_user())));
   reject_missing_terminal(snapshot);
   return make_json_response(describe_terminal(view, snapshot));
 }

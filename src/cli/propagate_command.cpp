@@ -3,9 +3,9 @@
 #include <cstdio>
 #include <memory>
 
-#include "checker/reports/csv_buffer.hpp"
 #include "cli/commands.hpp"
 #include "cli/time_option.hpp"
+#include "history/csv_buffer.hpp"
 #include "scenario/element_selection.hpp"
 
 namespace skylease {
@@ -19,7 +19,7 @@ struct PropagateOptions {
 void print_positions(const PropagateOptions& options) {
   std::vector<SkippedRecord> skipped;
   const std::vector<ElementRecord> records = read_element_file(options.path, skipped);
-  checker::CsvBuffer rows;
+  history::CsvBuffer rows;
   std::size_t stale_count = 0;
   for (const ElementRecord& record : remove_duplicate_sets(records, options.time, skipped)) {
     if (const auto failure = find_propagation_failure(record, options.time)) {

@@ -154,6 +154,9 @@ void HostFeed::answer_poll(TerminalHostId id, Host& host, Time now) {
     if (page.is_complete() && !host.ready_time) host.ready_time = now;
     page.set_committed_assignment(host.sent_assignment = table.get_assignment(id));
     page.set_started_assignment(get_started_assignment(id));
+    const Duration silence =
+        get_instance_status(get_assigned_address(id, page.started_assignment())).silence;
+    if (silence >= instance_silence_timeout) page.set_failure_age_ms(silence / 1ms);
   }
   environment_.endpoint.send_reply(*std::exchange(host.ticket, std::nullopt),
                                    page.SerializeAsString());

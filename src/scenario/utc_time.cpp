@@ -1,6 +1,7 @@
 #include "scenario/utc_time.hpp"
 
 #include <date/date.h>
+#include <fmt/format.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/regex.hpp>
@@ -97,8 +98,15 @@ std::optional<UtcTime> parse_utc_time(std::string_view text, DateOrder order) {
 }
 
 std::string format_utc_time(UtcTime time) {
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
-  return seconds == time ? date::format("%FT%TZ", seconds) : date::format("%FT%TZ", time);
+  // `date::format` constructs a stream, which would be most of the time of a CSV of outages.
+  const auto day = std::chrono::floor<std::chrono::days>(time);
+  const std::chrono::year_month_day date(day);
+  const std::chrono::hh_mm_ss clock(time - day);
+  const auto fraction_us = clock.subseconds().count();
+  return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}{}Z", static_cast<int>(date.year()),
+                     static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()),
+                     clock.hours().count(), clock.minutes().count(), clock.seconds().count(),
+                     fraction_us == 0 ? "" : fmt::format(".{:06}", fraction_us));
 }
 
 std::optional<Time> parse_relative_time(std::string_view text, UtcTime start) {

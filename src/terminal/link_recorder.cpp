@@ -44,6 +44,9 @@ void LinkRecorder::record_discarded_renewal(const Terminal& terminal, Link& link
 }
 
 void LinkRecorder::close_rows(Link& link, Epoch end_epoch) const {
+  if (observer_ && link.start_epoch < end_epoch)
+    observer_->handle_grant(link, link.start_epoch, end_epoch);
+  if (!writes_history_) return;
   if (link.start_epoch < end_epoch) {
     record_version(link, link.start_epoch, end_epoch, true);
   } else if (!link.version_recorded) {
@@ -76,12 +79,21 @@ void LinkRecorder::record_lapses(Terminal& terminal) const {
   }
 }
 
+void LinkRecorder::report_open_grants(const Terminal& terminal) const {
+  LinkRecorder reporter = *this;
+  reporter.writes_history_ = false;
+  for (Link link : terminal.links) {
+    if (link.held) reporter.close_grant(link, std::numeric_limits<Epoch>::max());
+  }
+}
+
 void LinkRecorder::record_open_links(Terminal& terminal, bool is_taken_over) const {
+  const LinkRecorder unobserved(context_, nodes_);
   // Recording marks a version as recorded, so it works on a copy.
   for (Link link : terminal.links) {
     record_discarded_renewal(terminal, link, std::numeric_limits<Epoch>::max());
     if (!link.held) continue;
-    close_grant(link, std::numeric_limits<Epoch>::max());
+    unobserved.close_grant(link, std::numeric_limits<Epoch>::max());
     LinkRecord record{.start = link.start, .user = terminal.user, .access_node = link.node};
     if (is_taken_over) {
       record.end = std::max(link.start, context_.get_time());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/node.hpp"
+#include "terminal/grant_observer.hpp"
 #include "terminal/node_table.hpp"
 
 namespace skylease::terminal {
@@ -11,6 +12,12 @@ class LinkRecorder {
  public:
   LinkRecorder(NodeContext& context, const NodeTable& nodes) : context_(context), nodes_(nodes) {}
 
+  void set_observer(GrantObserver* observer) { observer_ = observer; }
+  void report_map(AccessNodeId node, const wire::GrantMap& map) const {
+    if (observer_) observer_->handle_map(node, map);
+  }
+  /// Tells only the observer of the rows that are open, as if they ended at their expiry.
+  void report_open_grants(const Terminal& terminal) const;
   void record_link(const LinkRecord& record) const { context_.get_history().add_record(record); }
   void record_version(Link& link, Epoch start_epoch, Epoch end_epoch, bool adopted) const;
   void record_discarded_version(Link& link) const;
@@ -29,6 +36,8 @@ class LinkRecorder {
 
   NodeContext& context_;
   const NodeTable& nodes_;
+  GrantObserver* observer_ = nullptr;
+  bool writes_history_ = true;
 };
 
 }  // namespace skylease::terminal

@@ -267,6 +267,7 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
   apply_group_grants(header, part, is_regression);
   if (is_regression) return;
   session.last_epoch = map.epoch();
+  recorder_.report_map(session.node, map);
   for (const std::uint32_t user : map.removed_users()) {
     links_.remove_link(terminals_.get_terminal(to_id<UserId>(user)), header);
   }

@@ -52,6 +52,12 @@ class TerminalGroup : public Node {
   void set_review_observer(std::function<void(const Terminal&)> observer) {
     review_observer_ = std::move(observer);
   }
+  /// `observer` gets each grant when it ends, and must outlive the group.
+  void set_grant_observer(GrantObserver& observer) { recorder_.set_observer(&observer); }
+  /// Gives that observer the grants of `user` that have not ended, up to their present expiry.
+  void report_open_grants(UserId user) const { recorder_.report_open_grants(get_terminal(user)); }
+  /// Returns the time of the current call into the group, whose epoch is that of the radio.
+  Time get_time() const { return clock_.get_time(); }
 
   /// Requests admission until it is granted. If the user has requested already and
   /// has not released since, this changes its terms.

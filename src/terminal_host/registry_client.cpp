@@ -54,6 +54,7 @@ void RegistryClient::handle_page(const wire::FeedPage& page, Time poll_time) {
   if (awaits_import_) return;
   assignments_.observe_started_assignment(page.started_assignment());
   assignments_.observe_committed_assignment(page.committed_assignment());
+  failure_age_ = page.failure_age_ms() * 1ms;
   const auto is_own_user = [this](std::uint32_t user) {
     return std::ranges::any_of(ranges_, [user](const terminal::UserRange& range) {
       return user - range.first_user < range.user_count;

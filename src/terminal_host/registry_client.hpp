@@ -31,6 +31,8 @@ class RegistryClient {
   bool has_caught_up() const { return has_caught_up_; }
   /// True while the registry sends rows, or is about to.
   bool is_receiving_rows() const { return registry_.has_leader() && !awaits_import_; }
+  /// By the last page: for how long the serving instance has been silent, if it has failed.
+  Duration get_failure_age() const { return failure_age_; }
   /// Stops an import, which would lose the terminals of the damaged log.
   void report_damaged_cache() { is_cache_damaged_ = true; }
   void send_request(const terminal::ForwardedRequest& request);
@@ -53,6 +55,7 @@ class RegistryClient {
   std::deque<wire::MeasuredRequest> unsent_requests_;
   Time start_time_ = endpoint_.get_time();
   Time lease_end_ = start_time_;
+  Duration failure_age_{};
   int request_call_count_ = 0;
   bool is_polling_ = false;
   bool has_caught_up_ = false;

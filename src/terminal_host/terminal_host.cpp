@@ -9,6 +9,7 @@
 #include "terminal_host/query_responder.hpp"
 #include "terminal_host/terminal_log.hpp"
 #include "terminal_host/terminal_store.hpp"
+#include "terminal_host/usage_meter.hpp"
 
 namespace skylease {
 namespace {
@@ -40,6 +41,7 @@ struct TerminalHost::Instance {
   NodeOptions options;                 ///< Without the disk.
   std::optional<World> initial_world;  ///< Only for a host with standbys.
   Time start_time;
+  terminal_host::UsageOutbox usage_outbox{start_time};
   terminal_host::CustomerCache cache;
   terminal_host::AssignmentTracker assignments;
   rpc::Endpoint endpoint;
@@ -68,10 +70,14 @@ struct TerminalHost::Components {
         store(users, terminals, cache, disk, context),
         watcher(world, terminals, cache, external_terminals),
         lister(users, cache, watcher, context),
-        responder(world, users, radio, terminals, watcher, lister, registry, context) {
+        responder(world, users, radio, terminals, watcher, lister, registry, context),
+        meter(network, get_host_id(instance.options.address), cache.get_rows(), terminals, radio,
+              instance.usage_outbox, context) {
+    if (registry) terminals.set_grant_observer(meter);
     terminals.set_review_observer([this](const terminal::Terminal& terminal) {
       lister.detect_changes(terminal.user);
       external_terminals.handle_review(terminal);
+      if (registry) meter.handle_review(terminal);
     });
     terminals.set_request_forwarder([this](const terminal::ForwardedRequest& forwarded) {
       external_terminals.handle_forwarded_request(forwarded.request.report.user);
@@ -103,6 +109,7 @@ struct TerminalHost::Components {
   terminal_host::UserWatcher watcher;
   terminal_host::TerminalLister lister;
   terminal_host::QueryResponder responder;
+  terminal_host::UsageMeter meter;
   std::optional<Time> catch_up_start;  ///< Set while the radios are off.
   Time next_cleanup_time = context.get_time();
 };
@@ -136,6 +143,7 @@ TerminalHost::TerminalHost(const Network& network, const World& world, const Nod
     restore_state(options.disk);
   } else if (instance_->assignment) {
     instance_->assignments.start_serving(*instance_->assignment);
+    components_->meter.start_tenure(*instance_->assignment, context.get_time());
   } else {
     components_->catch_up_start = context.get_time();
   }
@@ -176,6 +184,7 @@ void TerminalHost::handle_row(wire::Customer row) {
   const auto user = to_id<UserId>(row.user());
   const std::optional<wire::Customer> previous = host.cache.get_rows().find_row(user);
   const bool has_left_fleet = previous && previous->fleet() != row.fleet();
+  if (has_left_fleet) host.meter.handle_fleet_change(user, row.fleet());
   // A superseded instance would date the moves that it has missed, and so the ranks, from now.
   if (host.catch_up_start ||
       instance_->assignments.find_due_assignment() != instance_->assignment) {
@@ -195,10 +204,10 @@ void TerminalHost::resume_if_due() {
               (host.registry->is_receiving_rows() ? max_catch_up_time : registry_contact_timeout)) {
     return;
   }
-  start_terminals(*instance_->assignment, host.context.get_time());
+  start_terminals(*instance_->assignment, host.context.get_time(), instance_->start_time);
 }
 
-void TerminalHost::start_terminals(Assignment assignment, Time process_start) {
+void TerminalHost::start_terminals(Assignment assignment, Time process_start, Time downtime_start) {
   Components& host = *components_;
   host.catch_up_start.reset();
   instance_->assignments.start_serving(assignment);
@@ -206,6 +215,7 @@ void TerminalHost::start_terminals(Assignment assignment, Time process_start) {
   host.terminals.set_assignment(assignment);
   host.generator.assume_earlier_requests();
   host.external_terminals.start_terminals(process_start, /*is_takeover=*/assignment > 0);
+  host.meter.start_tenure(assignment, downtime_start);
 }
 
 void TerminalHost::follow_assignment() {
@@ -220,6 +230,7 @@ void TerminalHost::follow_assignment() {
     if (!starts && now < *instance.stop_time) return;
     instance.stop_time.reset();
     components_->terminals.record_takeover();
+    components_->meter.settle_all_accounts(/*is_taken_over=*/true);
     instance.assignments.stop_serving();
   }
   instance.assignment = starts ? due_assignment : std::nullopt;
@@ -227,7 +238,8 @@ void TerminalHost::follow_assignment() {
   replace_components();
   if (starts) {
     instance.registry->expect_lease();
-    start_terminals(*due_assignment, instance.start_time);
+    start_terminals(*due_assignment, instance.start_time,
+                    components_->context.get_time() - instance.registry->get_failure_age());
   }
   for (auto& [query, handler] : queries) handle_query(query, std::move(handler));
 }
@@ -267,6 +279,7 @@ void TerminalHost::handle_timer() {
     for (const auto& [user, sequence] : host.external_terminals.list_used_sequences())
       host.registry->send_request({.request = {.report = {.user = user}, .sequence = sequence}});
   }
+  host.meter.handle_timer();
   host.external_terminals.free_deleted_terminals();
 }
 
@@ -386,8 +399,20 @@ std::vector<std::uint32_t> TerminalHost::count_min_rate_users(std::size_t popula
   return user_counts;
 }
 
+wire::HostAnswer TerminalHost::read_usage(const std::string& serialized_query) {
+  wire::UsageQuery query;
+  wire::HostAnswer answer;
+  if (!query.ParseFromString(serialized_query)) return answer;
+  if (query.is_final()) components_->meter.settle_all_accounts(/*is_taken_over=*/false);
+  const bool has_customers = instance_->cache.get_rows().find_next_user(0, UINT32_MAX).has_value();
+  answer.set_usage(instance_->usage_outbox.get_batch(query.stored_batch_number(), has_customers)
+                       .SerializeAsString());
+  return answer;
+}
+
 void TerminalHost::handle_query(const wire::HostQuery& query,
                                 terminal_host::AnswerHandler handler) {
+  if (query.has_read_usage()) return handler(read_usage(query.read_usage()));
   const Assignment assignment = instance_->assignments.get_started_assignment();
   if (!instance_->assignment && !query.has_get_service_samples() && !query.has_list_problems()) {
     wire::HostAnswer answer;

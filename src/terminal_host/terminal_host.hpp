@@ -59,7 +59,8 @@ class TerminalHost : public Node {
   void handle_call(const rpc::Ticket& ticket, const std::string& request);
   void handle_row(wire::Customer row);
   void resume_if_due();
-  void start_terminals(Assignment assignment, Time process_start);
+  void start_terminals(Assignment assignment, Time process_start, Time downtime_start);
+  wire::HostAnswer read_usage(const std::string& serialized_query);
   void follow_assignment();
   /// Frees all terminals, and keeps the rows.
   void replace_components();

@@ -53,7 +53,7 @@ def resolve_strictly(node, description):
         return resolve_strictly(description["components"][section][name], description)
     node = {key: resolve_strictly(value, description) for key, value in node.items()}
     if node.get("type") == "object":
-        node["additionalProperties"] = False
+        node.setdefault("additionalProperties", False)
     if node.get("nullable"):
         node["type"] = [node["type"], "null"]
     return node
@@ -86,7 +86,8 @@ def test_every_operation_answers_as_described(cluster, description):
     operations[deletion] = operations.pop(deletion)  # The others need the terminal.
     for (method, template), operation in operations.items():
         operation = resolve_strictly(operation, description)
-        path = template.format(user=terminal.user, access_node=link.access_node, beam=link.beam)
+        path = template.format(user=terminal.user, access_node=link.access_node, beam=link.beam,
+                               fleet="all")
         body = bodies.get(operation["operationId"])
         for content in operation.get("requestBody", {}).get("content", {}).values():
             jsonschema.validate(body, content["schema"])
@@ -108,7 +109,7 @@ def test_every_route_needs_the_token(cluster, description):
     values = ["Bearer ", "Bearer " + "0" * 32, f"Bearer {cluster.token}0", cluster.token]
     assert cluster.send_request("GET", "/healthz", headers={}) == (200, '{"status":"ok"}\n')
     for method, path in list_operations(description).keys() - {("GET", "/healthz")}:
-        path = path.format(user=0, access_node=0, beam=0)
+        path = path.format(user=0, access_node=0, beam=0, fleet="all")
         for headers in [{}, *({"Authorization": value} for value in values)]:
             assert cluster.send_request(method, path, headers=headers)[0] == 401
 
@@ -182,7 +183,7 @@ def test_bad_request_gets_a_json_error(cluster, route, body, expected_status, ex
 
 def test_every_route_refuses_an_unknown_query_parameter(cluster, description):
     for method, path in list_operations(description):
-        path = path.format(user=0, access_node=0, beam=0)
+        path = path.format(user=0, access_node=0, beam=0, fleet="all")
         status, text = cluster.send_request(method, f"{path}?dry_run=true")
         assert status == 400 and "query parameter dry_run" in text
 

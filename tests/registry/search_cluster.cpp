@@ -23,7 +23,7 @@ std::string draw_layout_changes(Random& random) {
                      region, random.draw_index(3));
 }
 
-Deployment draw_deployment(Random& random, bool has_lossy_relay) {
+Deployment draw_deployment(Random& random, bool has_lossy_relay, const std::string& extra_keys) {
   const int machine_count = random.draw_bernoulli(0.5) ? 3 : 5;
   std::string gateways;
   std::string hosts;
@@ -39,7 +39,7 @@ Deployment draw_deployment(Random& random, bool has_lossy_relay) {
       1 + random.draw_index(1000));
   Scenario scenario =
       parse_scenario(fmt::format("gateways = [{}]\nhosts = [{}]\n", gateways, hosts) +
-                     (has_lossy_relay ? relay : "") + draw_layout_changes(random) + R"(
+                     (has_lossy_relay ? relay : "") + draw_layout_changes(random) + extra_keys + R"(
 shells = [{ satellites = 48, planes = 1, phasing = 0, inclination_deg = 1 }]
 populations = [
   { count = 40, min_rate_share = 0.3, min_rate_kbps = 64, arrival_s = [0, 20], area = { lat_deg = 0, lon_deg = 10, radius_km = 700 } },
@@ -57,8 +57,8 @@ scheduler = { region_user_count = 33, snapshot_threshold_kib = 4 }
 
 }  // namespace
 
-SearchCluster::SearchCluster(Random& random, bool has_lossy_relay)
-    : deployment_(draw_deployment(random, has_lossy_relay)),
+SearchCluster::SearchCluster(Random& random, bool has_lossy_relay, const std::string& extra_keys)
+    : deployment_(draw_deployment(random, has_lossy_relay, extra_keys)),
       cluster_({deployment_.network,
                 [this](NodeOptions options, NodeContext& context) {
                   options.tunables = deployment_.scenario.tunables;

@@ -15,7 +15,8 @@ class SearchCluster : private ClusterObserver {
   /// Faults, relay losses and API calls end here.
   static constexpr Time fault_end = 25s;
 
-  SearchCluster(Random& random, bool has_lossy_relay);
+  /// `extra_keys` are added to the scenario.
+  SearchCluster(Random& random, bool has_lossy_relay, const std::string& extra_keys = "");
 
   const Deployment& get_deployment() const { return deployment_; }
   Time get_time() const { return cluster_.get_time(); }
@@ -30,6 +31,7 @@ class SearchCluster : private ClusterObserver {
   NodeSet list_machine_nodes(std::size_t machine_index) const;
   /// Returns null while the node is dead.
   Node* find_node(NodeAddress address) const { return cluster_.find_process(address)->get_node(); }
+  bool is_paused(NodeAddress address) const { return paused_nodes_.contains(address); }
   /// Returns null while the agent is dead or paused.
   ApiAgent* find_agent(NodeAddress address) const;
   /// Returns the members of a region's group, or without a region those of the registry.

@@ -4,8 +4,10 @@ from .batches import BatchError, NewTerminal, TerminalUpdate, Terms
 from .client import Client, Terminal
 from .models import Bottleneck, GatewayLoad, Link, RegionStatus, Status, TerminalState, UnitRange
 from .transport import ApiError
+from .usage import FleetUsage, Outage, TerminalUsage, UsageTotals
 
 __all__ = [
     "ApiError", "BatchError", "Bottleneck", "Client", "GatewayLoad", "Link", "NewTerminal",
     "RegionStatus", "Status", "Terminal", "TerminalState", "TerminalUpdate", "Terms", "UnitRange",
+    "FleetUsage", "Outage", "TerminalUsage", "UsageTotals",
 ]

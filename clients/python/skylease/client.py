@@ -4,6 +4,7 @@ import json
 import time
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
+from datetime import date
 from pathlib import Path
 from typing import Literal
 
@@ -11,6 +12,10 @@ from .batches import NewTerminal, TerminalUpdate, send_batches
 from .models import AdmissionFilter, Json, Status, TerminalState, parse_status, parse_terminal_state
 from .tls import Trust
 from .transport import Token, Transport, add_query
+from .usage import (
+    FleetUsage, TerminalUsage, get_fleet_path, make_usage_path, parse_fleet_usage,
+    parse_terminal_usage,
+)
 
 DEFAULT_TIMEOUT_S = 10.0
 POLL_INTERVAL_S = 0.2
@@ -85,6 +90,13 @@ class Terminal:
     def set_fleet(self, fleet: str) -> TerminalState:
         """An empty `fleet` removes the terminal from its fleet."""
         return self._send_request("PATCH", "", {"fleet": fleet})
+
+    def get_usage(
+        self, first_day: date | None = None, last_day: date | None = None
+    ) -> TerminalUsage:
+        """Returns the service records of these UTC days, by default of the current month."""
+        path = make_usage_path(self._path, first_day, last_day)
+        return parse_terminal_usage(self._transport.send_request("GET", path))
 
     def stream_grants(self, timeout_s: float | None = None) -> Generator[TerminalState, None, None]:
         """Yields the current state, then that after each change of the admission, demand or links.
@@ -230,6 +242,30 @@ class Client:
         path = add_query("/v1/events", fleet=fleet, links=json.dumps(links))
         with closing(self.transport.stream_events(path, timeout_s)) as events:
             yield from map(parse_terminal_state, events)
+
+    def get_fleet_usage(
+        self, fleet: str, first_day: date | None = None, last_day: date | None = None
+    ) -> FleetUsage:
+        """As `Terminal.get_usage`."""
+        path = make_usage_path(get_fleet_path(fleet), first_day, last_day)
+        return parse_fleet_usage(self.transport.send_request("GET", path))
+
+    def export_usage(
+        self,
+        first_day: date | None = None,
+        last_day: date | None = None,
+        *,
+        user: int | None = None,
+        fleet: str | None = None,
+        table: Literal["days", "outages", "terminals"] = "days",
+    ) -> str:
+        """Returns the service records of either `user` or `fleet` as CSV."""
+        if (user is None) == (fleet is None):
+            raise ValueError(f"user = {user}, fleet = {fleet!r}: expected exactly one of them")
+        path = f"/v1/terminals/{user}" if fleet is None else get_fleet_path(fleet)
+        return self.transport.read_text(
+            make_usage_path(path, first_day, last_day, format="csv", table=table)
+        )
 
     def _list_unanswered_users(
         self, fleet: str | None, admission: str, first_user: int

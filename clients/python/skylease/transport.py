@@ -249,6 +249,13 @@ class Transport:
             return self._send_change(Change(method, path, body))
         return read_json(self._servers[self._server_index])
 
+    def read_text(self, path: str) -> str:
+        def read_body(server: Server) -> str:
+            with server.open_response("GET", path) as response:
+                return response.read().decode()
+
+        return self._read_from_any_server(read_body)
+
     def stream_events(self, path: str, timeout_s: float | None) -> Generator[Json, None, None]:
         start_s = time.monotonic()
         with ExitStack() as stack:

@@ -10,13 +10,15 @@
 #include "checker/parallel.hpp"
 #include "checker/records/host_history.hpp"
 #include "checker/records/unknown_outages.hpp"
-#include "checker/reports/csv_buffer.hpp"
+#include "history/csv_buffer.hpp"
 #include "history/enum_names.hpp"
 #include "history/history_reader.hpp"
 #include "radio/link_budget.hpp"
 
 namespace skylease::checker {
 namespace {
+
+using history::CsvBuffer;
 
 using history::get_name;
 

@@ -4,6 +4,7 @@
 
 #include "deployment/deployment.hpp"
 #include "deployment/nodes.hpp"
+#include "usage/usage_store.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -62,6 +63,17 @@ std::error_code find_read_error(const fs::path& path) try {
   return error.code() == std::errc::no_such_file_or_directory ? std::error_code() : error.code();
 }
 
+/// SQLite changes its file in place, so the snapshot is a temporary copy. The state directory's
+/// disk can be full.
+FrozenFile copy_service_records(const fs::path& path) {
+  std::string copy_path = fs::temp_directory_path() / "skylease-usage-XXXXXX";
+  FileDescriptor file(check_system_call(::mkostemp(copy_path.data(), O_CLOEXEC), copy_path));
+  const std::unique_ptr<const char, int (*)(const char*)> remover(copy_path.c_str(), ::unlink);
+  usage::UsageStore(path).write_copy(copy_path);
+  const auto size = static_cast<std::size_t>(get_file_version(file).size);
+  return {std::move(file), size};
+}
+
 }  // namespace
 
 StateSnapshot open_state_snapshot(const fs::path& state_directory, Duration timeout) {
@@ -85,6 +97,13 @@ StateSnapshot open_state_snapshot(const fs::path& state_directory, Duration time
   for (auto& [path, file] : open_consistent_files(
            [&] { return list_stored_directories(state, omitted_paths); }, is_stored, timeout))
     snapshot.files.emplace(path.lexically_relative(state.get_root()), std::move(file));
+  if (const fs::path path = usage::get_store_path(state.get_root()); fs::exists(path)) {
+    try {
+      snapshot.files.emplace(usage::get_store_path(""), copy_service_records(path));
+    } catch (const std::runtime_error& error) {
+      snapshot.unreadable_replicas[usage::get_store_path("")] = error.what();
+    }
+  }
   return snapshot;
 }
 

@@ -10,7 +10,7 @@ namespace skylease::runtime {
 /// relative to the state directory.
 struct StateSnapshot {
   std::map<std::string, FrozenFile> files;
-  /// The read error of each omitted data directory of a replica.
+  /// The read error of each omitted data directory of a replica, and of omitted service records.
   std::map<std::string, std::string> unreadable_replicas;
 };
 

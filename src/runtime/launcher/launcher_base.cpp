@@ -4,6 +4,8 @@
 
 #include "core/errors.hpp"
 #include "deployment/nodes.hpp"
+#include "runtime/directories/state_directory.hpp"
+#include "runtime/usage/usage_service.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -111,9 +113,20 @@ void LauncherBase::wait_for_start_time() {
   }
 }
 
-void LauncherBase::open_control() {
+void LauncherBase::open_control(const StateDirectory* state) {
   control_ = std::make_shared<ClusterControl>(io_, clock_, supervisor_, observer_, executor_);
   control_->publish_deployment(deployment_);
+  // The cluster can have served for any time after the backup of a restored directory.
+  std::optional<Time> stop_time;
+  if (state && !state->is_restored() && state->get_last_time() > 0us)
+    stop_time = state->get_last_time();
+  std::function<UsagePeers()> list_peers = [this] {
+    UsagePeers peers{setup_.host->launcher_endpoints, setup_.keys.list_run_keys()};
+    peers.endpoints.erase(peers.endpoints.begin() + setup_.host->host_index);
+    return peers;
+  };
+  usage_ = std::make_unique<UsageService>(control_, directory_.get_root(), stop_time,
+                                          state && setup_.host ? list_peers : nullptr);
   if (start_handler_ && !should_abort()) start_handler_(control_);
 }
 

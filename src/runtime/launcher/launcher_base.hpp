@@ -12,6 +12,8 @@
 
 namespace skylease::runtime {
 
+class UsageService;
+
 /// Makes SIGINT and SIGTERM end the run in order.
 class InterruptListener {
  public:
@@ -50,8 +52,9 @@ class LauncherBase {
   void wait_for_start_time();
   void align_clock(Time min_time = Time::min());
   double get_clock_error_ms() const;
-  /// Makes the cluster available to other threads.
-  void open_control();
+  /// Makes the cluster available to other threads, and starts to keep service records. `state` is
+  /// that of `up`.
+  void open_control(const StateDirectory* state = nullptr);
   /// Executes the fault steps up to `time`, and the tasks of other threads.
   void run_due_work(Time time);
   /// Each machine records the faults of its own nodes, and the first one those without a node.
@@ -76,6 +79,7 @@ class LauncherBase {
   ProgressPrinter progress_;
   decltype(LaunchOptions::start_handler) start_handler_;
   std::shared_ptr<ClusterControl> control_;
+  std::unique_ptr<UsageService> usage_;  ///< From `open_control` on.
 };
 
 }  // namespace skylease::runtime

@@ -8,6 +8,7 @@
 
 #include "runtime/directories/first_start.hpp"
 #include "runtime/service/stored_parts.hpp"
+#include "runtime/usage/usage_service.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -67,6 +68,7 @@ void Service::run_cluster() {
     if (clock_.get_time() >= next_tick_) handle_tick();
     if (history_.is_rotation_due()) history_.rotate_history();
   }
+  run_disk_task([this] { usage_->store_final_records(); });
   is_serving_ = false;
   stop_nodes();
   if (!should_stop()) throw DivergedCacheError(reporter_.get_client().get_parts());
@@ -170,7 +172,7 @@ void Service::start_nodes() {
   next_tick_ = setup_.is_first_start ? Time::zero() : clock_.get_time();
   history_.begin_first_segment(next_tick_,
                                setup_.is_first_start || environment_.list_terminal_hosts().empty());
-  open_control();
+  open_control(&state_);
 }
 
 void Service::record_first_start() {

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "runtime/directories/state_snapshot.hpp"
+#include "runtime/usage/usage_exchange.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -19,16 +20,18 @@ constexpr std::size_t chunk_bytes = 1 << 20;
 /// An open snapshot keeps the space of replaced files.
 constexpr Duration max_idle_duration = 60s;
 constexpr int base64_variant = sodium_base64_VARIANT_ORIGINAL;
+/// A disk that hangs must not cost a thread for each exchange of service records.
+constexpr std::size_t max_task_count = 32;
 
-std::string encode_chunk(const std::string& bytes) {
+}  // namespace
+
+std::string encode_snapshot_chunk(const std::string& bytes) {
   std::string text(sodium_base64_encoded_len(bytes.size(), base64_variant), '\0');
   sodium_bin2base64(text.data(), text.size(), reinterpret_cast<const unsigned char*>(bytes.data()),
                     bytes.size(), base64_variant);
   text.pop_back();
   return text;
 }
-
-}  // namespace
 
 std::string decode_snapshot_chunk(const std::string& text) {
   std::string bytes(text.size(), '\0');
@@ -62,6 +65,11 @@ bool SnapshotServer::try_handle_request(const Json& request,
     open_snapshot(from_seconds(request.at("timeout_s").get<double>()), respond);
   } else if (command == "read_snapshot") {
     read_snapshot(request, respond);
+  } else if (command == usage_exchange_command) {
+    if (responders_.size() >= max_task_count)
+      throw std::runtime_error(fmt::format("{} requests wait for the disk", responders_.size()));
+    run_task(std::bind_front(answer_usage_exchange, usage::get_store_path(directory_), request),
+             respond);
   } else {
     return false;
   }
@@ -112,7 +120,8 @@ void SnapshotServer::read_snapshot(const Json& request, const OperatorSocket::Re
   run_task(
       [snapshot = snapshots_.at(id).snapshot, name = request.at("name").get<std::string>(),
        offset = request.at("offset").get<std::size_t>()] {
-        return Json(encode_chunk(snapshot->files.at(name).read_bytes(offset, chunk_bytes)));
+        return Json(
+            encode_snapshot_chunk(snapshot->files.at(name).read_bytes(offset, chunk_bytes)));
       },
       respond);
 }

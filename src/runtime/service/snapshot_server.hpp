@@ -11,8 +11,8 @@ namespace skylease::runtime {
 
 struct StateSnapshot;
 
-/// Gives a `backup` on another machine the files of this one. It reads them on other threads, so a
-/// disk that hangs delays neither the launcher nor its exit.
+/// Gives other machines this one's files, for a `backup`, and its service records. It uses other
+/// threads, so a disk that hangs delays neither the launcher nor its exit.
 class SnapshotServer {
  public:
   /// `io` and `deployment` must outlive the server.
@@ -22,8 +22,8 @@ class SnapshotServer {
   SnapshotServer& operator=(const SnapshotServer&) = delete;
   ~SnapshotServer();
 
-  /// Answers `get_layout_version`, `open_snapshot` and `read_snapshot`. Returns false for any other
-  /// request.
+  /// Answers `get_layout_version`, `open_snapshot`, `read_snapshot` and `exchange_usage`. Returns
+  /// false for any other request.
   bool try_handle_request(const nlohmann::json& request, const OperatorSocket::Responder& respond);
 
  private:
@@ -50,6 +50,7 @@ class SnapshotServer {
   std::map<std::uint64_t, OpenSnapshot> snapshots_;
 };
 
+std::string encode_snapshot_chunk(const std::string& bytes);
 /// Returns the bytes in the result of `read_snapshot`. They are empty at the end of the file.
 std::string decode_snapshot_chunk(const std::string& text);
 

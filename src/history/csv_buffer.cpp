@@ -1,8 +1,8 @@
-#include "checker/reports/csv_buffer.hpp"
+#include "history/csv_buffer.hpp"
 
 #include <boost/algorithm/string/replace.hpp>
 
-namespace skylease::checker {
+namespace skylease::history {
 
 void CsvBuffer::add_field(double value) { text_ += fmt::format("{:.8f}", value); }
 
@@ -28,4 +28,4 @@ void CsvBuffer::add_field(std::string_view text) {
   text_ += field;
 }
 
-}  // namespace skylease::checker
+}  // namespace skylease::history

@@ -9,7 +9,7 @@
 
 #include "core/time.hpp"
 
-namespace skylease::checker {
+namespace skylease::history {
 
 /// Formats rows of RFC 4180 CSV.
 class CsvBuffer {
@@ -45,4 +45,4 @@ class CsvBuffer {
   std::string text_;
 };
 
-}  // namespace skylease::checker
+}  // namespace skylease::history

@@ -1,0 +1,87 @@
+#include "runtime/usage/usage_collector.hpp"
+
+namespace skylease::runtime {
+namespace {
+
+constexpr Duration query_timeout = 1s;
+
+wire::UsageRecord make_downtime(NodeAddress instance, Time start, Epoch end_epoch) {
+  wire::UsageRecord record;
+  record.set_kind(wire::UsageRecord::DOWNTIME);
+  record.set_subject(to_index(get_host_id(instance)));
+  record.set_assignment(get_instance_index(instance));
+  record.set_start_epoch(get_epoch(start));
+  record.set_end_epoch(end_epoch);
+  return record;
+}
+
+}  // namespace
+
+std::vector<NodeAddress> UsageCollector::list_hosts() const {
+  const std::shared_ptr<const DeploymentSnapshot> snapshot = control_->get_snapshot();
+  const std::vector<PopulationSpec>& populations = snapshot->deployment.scenario.populations;
+  NodeSet external_hosts;
+  for (std::size_t index = 0; index < populations.size(); ++index) {
+    if (!populations[index].external) continue;
+    for (const NodeAddress host : snapshot->deployment.list_terminal_hosts(index))
+      external_hosts.insert(host);
+  }
+  std::vector<NodeAddress> nodes = snapshot->local_nodes;
+  std::erase_if(nodes, [&](NodeAddress node) {
+    return node.role != Role::terminal_host ||
+           !external_hosts.contains(to_address(get_host_id(node)));
+  });
+  return nodes;
+}
+
+void UsageCollector::collect_records(bool is_final) {
+  std::vector<NodeAddress> nodes = list_hosts();
+  for (const NodeAddress node : nodes) hosts_.try_emplace(node, Host{.stop_time = stop_time_});
+  stop_time_.reset();
+  // Each final query settles all terminals again.
+  while (!nodes.empty()) nodes = collect_batches(nodes, std::exchange(is_final, false));
+}
+
+std::vector<NodeAddress> UsageCollector::collect_batches(const std::vector<NodeAddress>& nodes,
+                                                         bool is_final) {
+  using Answer = std::optional<wire::NodeAnswer>;
+  std::vector<std::future<Answer>> answers;
+  for (const NodeAddress node : nodes) {
+    wire::UsageQuery usage_query;
+    usage_query.set_stored_batch_number(hosts_.at(node).stored_batch_number);
+    usage_query.set_is_final(is_final);
+    wire::NodeQuery query;
+    query.mutable_host()->set_read_usage(usage_query.SerializeAsString());
+    const auto promise = std::make_shared<std::promise<Answer>>();
+    answers.push_back(promise->get_future());
+    control_->start_query(node, std::move(query), query_timeout,
+                          [promise](Answer answer) { promise->set_value(std::move(answer)); });
+  }
+  usage::Records records;
+  std::map<NodeAddress, Host> answered_hosts;
+  std::vector<NodeAddress> unfinished_nodes;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    Host& host = hosts_.at(nodes[index]);
+    const Answer answer = answers[index].get();
+    if (!answer && !host.stop_time) host.stop_time = control_->get_time();
+    wire::UsageBatch batch;
+    if (!answer || !batch.ParseFromString(answer->host().usage()) || batch.number() == 0) continue;
+    if (host.stop_time && batch.has_customers() &&
+        get_epoch(*host.stop_time) < batch.process_start_epoch())
+      records.push_back(make_downtime(nodes[index], *host.stop_time, batch.process_start_epoch()));
+    std::ranges::move(*batch.mutable_records(), std::back_inserter(records));
+    // A host with an empty disk learns of its customers later.
+    answered_hosts[nodes[index]] = {batch.number(),
+                                    batch.has_customers() ? std::nullopt : host.stop_time};
+    if (batch.has_more_records()) unfinished_nodes.push_back(nodes[index]);
+  }
+  if (!records.empty()) {
+    store_.use_store([&](usage::UsageStore& store) {
+      store.add_records(store_.get_origin(), std::move(records));
+    });
+  }
+  for (const auto& [node, host] : answered_hosts) hosts_[node] = host;
+  return unfinished_nodes;
+}
+
+}  // namespace skylease::runtime

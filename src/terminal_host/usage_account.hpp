@@ -1,0 +1,101 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "customer/calendar.hpp"
+#include "customer/usage.pb.h"
+#include "terminal/radio.hpp"
+#include "terminal/terminal.hpp"
+#include "terminal_host/interruption_log.hpp"
+
+namespace skylease::terminal_host {
+
+/// The epochs in which a terminal had the right to one version of a link.
+struct GrantSpan {
+  GrantSpan(const terminal::Link& link, Epoch start_epoch, Epoch end_epoch);
+
+  Epoch start_epoch = 0;
+  Epoch end_epoch = 0;
+  Epoch version = 0;
+  std::uint64_t rate_bps = 0;
+  AccessNodeId node{};
+  BeamIndex beam = 0;
+  Cqi cqi = 0;
+  bool is_copy = false;
+};
+
+/// What `UsageAccount::settle_epochs` reads and writes besides the account.
+struct Settlement {
+  const InterruptionLog& interruptions;
+  customer::Calendar calendar;
+  /// Gets each record that has changed. Its `assignment` and `name` are not set.
+  std::function<void(const wire::UsageRecord&)> report_record;
+  bool assumes_renewal = false;  ///< See `InterruptionLog::list_interruptions`.
+};
+
+/// Turns the grants, terms and channel of one terminal into service records. It collects changes,
+/// and *settles* an epoch only later, once the maps have shown whether its access nodes worked.
+class UsageAccount {
+ public:
+  /// Begins in `epoch`. If `is_resumed`, an earlier process has served `terminal` until then.
+  UsageAccount(const terminal::Terminal& terminal, std::string fleet, Epoch epoch, bool is_resumed);
+
+  void add_grant(const GrantSpan& grant) { grants_.push_back(grant); }
+  /// Call after each review. The terminal has one whenever its channel can have changed.
+  void observe_terminal(const terminal::Terminal& terminal, terminal::Radio& radio, Epoch epoch);
+  void change_fleet(std::string fleet, Epoch epoch);
+  /// Settles the epochs before `end_epoch`. `open_grants` are those that can still be renewed.
+  void settle_epochs(Epoch end_epoch, const std::vector<GrantSpan>& open_grants,
+                     const Settlement& settlement);
+
+  Epoch get_settled_epoch() const { return settled_epoch_; }
+  std::size_t count_pending_changes() const { return grants_.size() + changes_.size(); }
+  /// Whether nothing is owed, and nothing remains to be settled.
+  bool is_idle() const;
+
+ private:
+  enum Input : std::uint8_t { min_rate_bps, demand_bps, is_suspended, is_uncovered, fleet_number };
+  using Inputs = std::array<std::uint32_t, fleet_number + 1>;
+
+  struct InputChange {
+    Epoch epoch = 0;
+    std::uint32_t value = 0;
+    Input input{};
+  };
+
+  /// The channel did not support the modulation of one version of a link.
+  struct ChannelFailure {
+    Interruption interruption;
+    Epoch version = 0;
+    AccessNodeId node{};
+  };
+
+  class Timeline;
+
+  void set_input(Input input, std::uint32_t value, Epoch epoch);
+  void observe_channel(const terminal::Terminal& terminal, terminal::Radio& radio, Epoch epoch);
+  /// Applies the changes up to `settled_epoch_`, and returns the epoch of the next one.
+  Epoch apply_changes();
+  std::optional<customer::OutageCause> update_outage(const Timeline& timeline, bool is_served);
+  /// Makes `record_` the one that `settled_epoch_` belongs to, or nothing if no record needs it.
+  void select_record(bool has_traffic, const Settlement& settlement);
+  void add_outage(Epoch end_epoch, customer::OutageCause cause);
+  void report_record(const Settlement& settlement);
+
+  UserId user_;
+  Epoch settled_epoch_;  ///< The first that is not settled.
+  Inputs latest_inputs_{};
+  Inputs settled_inputs_{};
+  std::vector<InputChange> changes_;  ///< In order of their epochs.
+  std::vector<std::string> fleets_;   ///< The settled one, then those of the pending changes.
+  std::vector<GrantSpan> grants_;     ///< Those that have ended.
+  std::vector<ChannelFailure> channel_failures_;
+  /// What began the present outage, or would begin one. Absent while the minimum is served.
+  std::optional<customer::OutageCause> outage_cause_;
+  bool had_minimum_ = false;  ///< In the last settled epoch.
+  bool is_record_changed_ = false;
+  std::optional<wire::UsageRecord> record_;
+};
+
+}  // namespace skylease::terminal_host

@@ -1,0 +1,130 @@
+#include "terminal_host/usage_meter.hpp"
+
+#include "core/hash_tables.hpp"
+
+namespace skylease::terminal_host {
+namespace {
+
+/// After this long, the maps that show whether a node worked in an epoch have arrived or are lost.
+constexpr Epoch settlement_delay_epochs = 20;
+constexpr Epoch min_settlement_interval_epochs = 10;
+/// With the delays of storing and replicating, a machine's loss costs under 60 s of records.
+constexpr std::size_t max_settlement_interval_epochs = 300;
+constexpr std::size_t min_settlements_per_epoch = 10;
+/// An account with this many is settled out of turn.
+constexpr std::size_t max_pending_change_count = 32;
+
+}  // namespace
+
+UsageAccount* UsageMeter::find_account(UserId user) {
+  const auto found = accounts_.find(user);
+  return found == accounts_.end() ? nullptr : found->second.get();
+}
+
+UsageAccount& UsageMeter::open_account(const terminal::Terminal& terminal, Epoch epoch,
+                                       bool is_resumed) {
+  report_tenure();
+  settlement_queue_.push_back(terminal.user);
+  return *(accounts_[terminal.user] = std::make_unique<UsageAccount>(
+               terminal, rows_.find_row(terminal.user).value_or(wire::Customer()).fleet(), epoch,
+               is_resumed));
+}
+
+void UsageMeter::report_tenure() {
+  if (unreported_tenure_) outbox_.add_record(*unreported_tenure_);
+  unreported_tenure_.reset();
+}
+
+void UsageMeter::start_tenure(Assignment assignment, Time downtime_start) {
+  const Epoch first_epoch = get_epoch(context_.get_time()) + 1;
+  assignment_ = assignment;
+  wire::UsageRecord& tenure = unreported_tenure_.emplace();
+  tenure.set_kind(wire::UsageRecord::TENURE);
+  tenure.set_subject(to_index(host_));
+  tenure.set_assignment(assignment);
+  tenure.set_start_epoch(get_epoch(downtime_start));
+  tenure.set_end_epoch(first_epoch);
+  if (!rows_.find_next_user(0, UINT32_MAX)) return;
+  report_tenure();
+  for (const terminal::Terminal& terminal : terminals_.get_terminals()) {
+    if (terminal.admission.is_managed && terminal.is_admitted() && !find_account(terminal.user))
+      open_account(terminal, first_epoch, /*is_resumed=*/true);
+  }
+}
+
+void UsageMeter::handle_review(const terminal::Terminal& terminal) {
+  if (!terminal.admission.is_managed) return;
+  const Epoch epoch = get_epoch(terminals_.get_time());
+  UsageAccount* account = find_account(terminal.user);
+  if (!account && !terminal.is_admitted() && terminal.links.empty()) return;
+  if (!account) account = &open_account(terminal, epoch, /*is_resumed=*/false);
+  account->observe_terminal(terminal, radio_, epoch);
+  const Epoch end_epoch = epoch - settlement_delay_epochs;
+  if (account->count_pending_changes() >= max_pending_change_count &&
+      account->get_settled_epoch() + min_settlement_interval_epochs <= end_epoch)
+    settle_account(terminal.user, end_epoch);
+}
+
+void UsageMeter::handle_fleet_change(UserId user, const std::string& fleet) {
+  if (UsageAccount* const account = find_account(user))
+    account->change_fleet(fleet, get_epoch(context_.get_time()) + 1);
+}
+
+void UsageMeter::handle_grant(const terminal::Link& link, Epoch start_epoch, Epoch end_epoch) {
+  if (open_grants_) {
+    open_grants_->emplace_back(link, start_epoch, end_epoch);
+  } else if (UsageAccount* const account = find_account(link.grant.user)) {
+    account->add_grant(GrantSpan(link, start_epoch, end_epoch));
+  }
+}
+
+void UsageMeter::handle_map(AccessNodeId node, const wire::GrantMap& map) {
+  interruptions_.add_map(node, map, terminals_.get_time());
+}
+
+void UsageMeter::settle_account(UserId user, Epoch end_epoch, bool is_taken_over) {
+  std::vector<GrantSpan> open_grants;
+  open_grants_ = &open_grants;
+  terminals_.report_open_grants(user);
+  open_grants_ = nullptr;
+  if (is_taken_over) {
+    for (const GrantSpan& grant : open_grants) end_epoch = std::max(end_epoch, grant.end_epoch);
+  }
+  const auto report_record = [&](wire::UsageRecord record) {
+    record.set_assignment(assignment_);
+    record.set_name(rows_.find_row(user).value_or(wire::Customer()).name());
+    outbox_.add_record(record);
+  };
+  find_account(user)->settle_epochs(
+      end_epoch, open_grants, {interruptions_, {network_.start}, report_record, is_taken_over});
+}
+
+void UsageMeter::settle_all_accounts(bool is_taken_over) {
+  const Epoch epoch = get_epoch(context_.get_time());
+  interruptions_.add_tick(epoch);
+  for (const UserId user : settlement_queue_) settle_account(user, epoch, is_taken_over);
+}
+
+void UsageMeter::handle_timer() {
+  const Epoch epoch = get_epoch(context_.get_time());
+  interruptions_.add_tick(epoch);
+  const Epoch end_epoch = epoch - settlement_delay_epochs;
+  const std::size_t budget =
+      std::max(min_settlements_per_epoch, accounts_.size() / max_settlement_interval_epochs + 1);
+  for (std::size_t count = std::min(budget, accounts_.size()); count > 0; --count) {
+    const UserId user = settlement_queue_.front();
+    settlement_queue_.pop_front();
+    const UsageAccount& account = *find_account(user);
+    if (account.get_settled_epoch() + min_settlement_interval_epochs <= end_epoch)
+      settle_account(user, end_epoch);
+    const terminal::Terminal& terminal = terminals_.get_terminal(user);
+    if (account.is_idle() && !terminal.is_admitted() && terminal.links.empty()) {
+      accounts_.erase(user);
+    } else {
+      settlement_queue_.push_back(user);
+    }
+  }
+  shrink_if_sparse(accounts_);
+}
+
+}  // namespace skylease::terminal_host

@@ -1,0 +1,298 @@
+// Service records against the checker's account of the same simulated run. The seeds are those of
+// registry_search_test.cpp.
+#include <gmock/gmock.h>
+
+#include "checker/measures/outages.hpp"
+#include "checker/records/host_history.hpp"
+#include "checker/records/recorded_run.hpp"
+#include "registry/search_cluster.hpp"
+#include "registry/search_seeds.hpp"
+#include "support/temporary_directory.hpp"
+#include "terminal_host/terminal_host.hpp"
+#include "usage/usage_report.hpp"
+
+namespace skylease {
+namespace {
+
+using checker::EpochSet;
+using customer::OutageCause;
+
+constexpr int customer_count = 96;
+constexpr Time end_time = 32s;
+constexpr const char* fades = R"(fades = [
+  { start_s = 8.03, end_s = 12, loss_db = 6, area = { lat_deg = 0, lon_deg = 12, radius_km = 300 } },
+  { start_s = 15, end_s = 16.5, blocked = true, area = { lat_deg = 0, lon_deg = 8, radius_km = 150 } },
+]
+)";
+
+/// What the checker finds for one user.
+struct ExpectedUsage {
+  EpochSet guaranteed;
+  EpochSet lost;
+  std::vector<checker::Outage> outages;
+  double byte_count = 0;
+};
+
+std::vector<Epoch> list_bounds(const EpochSet& epochs) {
+  std::vector<Epoch> bounds;
+  for (const auto [start, end] : epochs) bounds.insert(bounds.end(), {start, end});
+  return bounds;
+}
+
+class UsageSearchTest : public testing::TestWithParam<int> {
+ protected:
+  const Network& get_network() const { return cluster.get_deployment().network; }
+
+  void send_change(const wire::TerminalChange& change) {
+    wire::HostQuery query;
+    *query.mutable_change_terminals()->add_changes() = change;
+    for (const NodeAddress agent : cluster.list_nodes(Role::api_agent)) {
+      if (!cluster.find_agent(agent)) continue;
+      return cluster.call_node(agent, [&] {
+        cluster.find_agent(agent)->handle_query(query, [&, change](const wire::HostAnswer& answer) {
+          if (change.has_creation()) users.push_back(answer.results(0).snapshots().at(0).user());
+        });
+      });
+    }
+  }
+
+  void draw_terms(wire::TerminalChange& change) {
+    wire::TerminalTerms& terms = *change.mutable_requested_terms();
+    terms.set_min_rate_bps(128'000 * random.draw_index(5));
+    terms.set_max_links(1 + random.draw_index(max_links_per_user));
+    terms.set_weight(1);
+  }
+
+  void draw_position(wire::TerminalChange& change) {
+    change.mutable_position()->set_lat_deg(random.draw_uniform(-1, 1));
+    // A tenth is near the fades.
+    change.mutable_position()->set_lon_deg(
+        random.draw_bernoulli(0.1) ? random.draw_uniform(6, 14) : random.draw_uniform(-180, 180));
+  }
+
+  void create_customers() {
+    cluster.run_until(1500ms);
+    for (int index = 0; index < customer_count; ++index) {
+      wire::TerminalChange change;
+      wire::UserInterval& population = *change.mutable_creation()->add_populations();
+      population.set_first_user(get_network().user_count);
+      population.set_end_user(get_network().get_end_user());
+      draw_position(change);
+      draw_terms(change);
+      change.set_demand_bps(random.draw_index(3'000'000));
+      send_change(change);
+    }
+    cluster.run_until(4s);
+    ASSERT_EQ(users.size(), customer_count);
+  }
+
+  void change_customer() {
+    wire::TerminalChange change;
+    change.set_user(users[random.draw_index(users.size())]);
+    const std::uint64_t choice = random.draw_index(10);
+    if (choice < 6) change.set_demand_bps(random.draw_index(3'000'000));
+    if (choice == 6) draw_position(change);
+    if (choice == 7) change.set_releases_admission(true);
+    if (choice > 7) draw_terms(change);
+    if (choice >= 6) change_epochs[change.user()].push_back(get_epoch(cluster.get_time()));
+    send_change(change);
+  }
+
+  /// Does what the launchers do.
+  void collect_records(bool is_final) {
+    for (const NodeAddress node : cluster.list_nodes(Role::terminal_host)) {
+      auto* const host = dynamic_cast<TerminalHost*>(cluster.find_node(node));
+      if (!host || cluster.is_paused(node)) continue;
+      wire::UsageQuery usage_query;
+      usage_query.set_stored_batch_number(batch_numbers[node]);
+      usage_query.set_is_final(is_final);
+      wire::HostQuery query;
+      query.set_read_usage(usage_query.SerializeAsString());
+      wire::UsageBatch batch;
+      cluster.call_node(node, [&] {
+        host->handle_query(query,
+                           [&](const auto& answer) { batch.ParseFromString(answer.usage()); });
+      });
+      // A launcher can fail to store a batch.
+      if (!is_final && random.draw_bernoulli(0.1)) continue;
+      batch_numbers[node] = batch.number();
+      if (batch.records().empty()) continue;
+      store.add_records(node.index, {batch.records().begin(), batch.records().end()});
+    }
+  }
+
+  void run_workload(Duration fault_interval, const std::function<void()>& inject_fault) {
+    create_customers();
+    Time fault_time = cluster.get_time();
+    Time collection_time = cluster.get_time();
+    while (cluster.get_time() < end_time) {
+      const Time now = cluster.get_time();
+      if (now < SearchCluster::fault_end) change_customer();
+      if (now >= fault_time && now < SearchCluster::fault_end) {
+        inject_fault();
+        fault_time = now + fault_interval;
+      }
+      if (now >= collection_time) {
+        collect_records(/*is_final=*/false);
+        collection_time = now + 1s;
+      }
+      cluster.run_until(std::min(end_time, now + from_seconds(random.draw_uniform(0.02, 0.15))));
+    }
+    // The first can repeat a batch.
+    for (int count = 0; count < 2; ++count) collect_records(/*is_final=*/true);
+    cluster.check_promises();
+  }
+
+  FaultSpec draw_outage(double min_duration_s) {
+    constexpr std::array actions{FaultAction::kill, FaultAction::pause, FaultAction::cut};
+    return {.action = actions[random.draw_index(actions.size())],
+            .duration = from_seconds(random.draw_uniform(min_duration_s, min_duration_s + 1))};
+  }
+
+  NodeSet draw_machine_nodes() {
+    return cluster.list_machine_nodes(
+        random.draw_index(cluster.get_deployment().scenario.hosts.size()));
+  }
+
+  void compare_users(
+      const std::function<void(const usage::TerminalUsage&, const ExpectedUsage&)>& compare) {
+    World world = cluster.get_deployment().world;
+    checker::add_external_users(cluster.get_history(), get_network(), world);
+    const checker::RunContext context(cluster.get_deployment().scenario, get_network(), world,
+                                      cluster.get_history());
+    const customer::Calendar calendar{get_network().start};
+    usage::UsageReader reader(store, {calendar, calendar.get_day(0),
+                                      calendar.get_day(get_epoch(end_time)), get_epoch(end_time)});
+    checker::Visibility visibility(context);
+    for (const std::uint32_t index : users) {
+      SCOPED_TRACE(testing::Message() << "user " << index);
+      const auto user = to_id<UserId>(index);
+      const TerminalHostId host = get_network().get_terminal_host(user);
+      const checker::HostHistory history(context, host, {index, index + 1});
+      checker::HostCursor cursor(history);
+      const checker::UserTimeline timeline(context, visibility, user,
+                                           cursor.read_user_records(user));
+      ExpectedUsage expected{timeline.guaranteed, timeline.guaranteed - timeline.served,
+                             find_outages(timeline, get_lost_minimum_epochs(timeline))};
+      for (const checker::ServiceSpan& service : timeline.service) {
+        for (const checker::DemandSpan& demand : timeline.demand) {
+          const Epoch count =
+              std::max<Epoch>(service.epochs.clip_to(demand.epochs).get_length(), 0);
+          expected.byte_count += to_seconds(count * epoch_duration) / 8 *
+                                 static_cast<double>(std::min(service.rate_bps, demand.rate_bps));
+        }
+      }
+      const usage::TerminalUsage usage = reader.read_terminal(user, host);
+      expected_bytes += expected.byte_count;
+      recorded_bytes += static_cast<double>(usage.sum_days().downlink_bytes);
+      compare(usage, expected);
+    }
+  }
+
+  /// Returns the epochs in which two instances serve `user` although only one knows of a change of
+  /// its position or terms. Their records can then be wrong for as long as a grant lasts.
+  EpochSet find_ambiguous_epochs(UserId user) {
+    EpochSet epochs;
+    for (const auto& tenure : store.read_host_records(get_network().get_terminal_host(user))) {
+      const Epoch start = tenure.end_epoch();
+      for (const Epoch epoch : change_epochs[to_index(user)]) {
+        if (tenure.assignment() > 0 && epoch >= start - 15 && epoch <= start + 2)
+          epochs.add_span({start - 1, start + 3});
+      }
+    }
+    return epochs;
+  }
+
+  /// An outage of only one side counts as one of length 0 on the other.
+  void expect_agreement(const usage::TerminalUsage& usage, const ExpectedUsage& expected) {
+    const EpochSet ambiguous = find_ambiguous_epochs(usage.user);
+    EpochSet recorded;
+    for (const auto& [epochs, cause] : usage.outages) recorded.add_span({epochs.start, epochs.end});
+    EpochSet outages = recorded;
+    outages |= expected.lost;
+    for (const checker::EpochSpan outage : outages) {
+      EXPECT_NEAR((recorded & outage).get_length(), (expected.lost & outage).get_length(),
+                  1 + (ambiguous & outage).get_length())
+          << "in epochs " << outage.start << " to " << outage.end << "; the minimum is owed in "
+          << testing::PrintToString(list_bounds(expected.guaranteed));
+    }
+    const usage::UsageTotals totals = usage.sum_days();
+    EXPECT_EQ(totals.unknown_epochs, 0);
+    EXPECT_NEAR(totals.served_epochs + totals.count_lost_epochs(), expected.guaranteed.get_length(),
+                list_bounds(expected.guaranteed).size() + 1 + ambiguous.get_length());
+  }
+
+  Random random{static_cast<std::uint64_t>(GetParam())};
+  SearchCluster cluster{random, /*has_lossy_relay=*/false, fades};
+  TemporaryDirectory directory;
+  usage::UsageStore store{directory.get_path() / "records"};
+  std::vector<std::uint32_t> users;
+  std::map<std::uint32_t, std::vector<Epoch>> change_epochs;  ///< By user.
+  std::map<NodeAddress, std::uint64_t> batch_numbers;
+  double expected_bytes = 0;
+  double recorded_bytes = 0;
+};
+
+TEST_P(UsageSearchTest, RecordsAgreeWithTheCheckerUnderNetworkFaults) {
+  run_workload(3s, [this] {
+    const auto user = to_id<UserId>(users[random.draw_index(users.size())]);
+    const wire::UserSnapshot state = cluster.read_live_state(user);
+    const std::optional<NodeAddress> leader = cluster.find_leader(RegionId{});
+    NodeSet targets;
+    if (!state.links().empty()) targets.insert({Role::access_node, state.links(0).access_node()});
+    if (leader && random.draw_bernoulli(0.3)) targets.insert(*leader);
+    cluster.inject_fault(draw_outage(0.5), targets);
+  });
+  std::map<checker::OutageCause, std::set<OutageCause>> causes;
+  compare_users([&](const usage::TerminalUsage& usage, const ExpectedUsage& expected) {
+    expect_agreement(usage, expected);
+    for (const checker::Outage& outage : expected.outages) {
+      for (const auto& [epochs, cause] : usage.outages) {
+        if (outage.epochs.clip_to({epochs.start, epochs.end}).get_length() > 1)
+          causes[outage.cause].insert(cause);
+      }
+    }
+  });
+  EXPECT_NEAR(recorded_bytes, expected_bytes, 0.001 * expected_bytes);
+  EXPECT_THAT(causes[checker::OutageCause::access_node_failure],
+              testing::IsSubsetOf({OutageCause::access_node_failure}));
+  EXPECT_THAT(causes[checker::OutageCause::gateway_loss],
+              testing::IsSubsetOf({OutageCause::gateway_loss}));
+  EXPECT_THAT(causes[checker::OutageCause::fade], testing::IsSubsetOf({OutageCause::fade}));
+  EXPECT_FALSE(causes.empty());
+  RecordProperty("byte_error", std::to_string(recorded_bytes / expected_bytes - 1));
+}
+
+TEST_P(UsageSearchTest, RecordsAgreeWithTheCheckerAcrossPlannedTakeovers) {
+  run_workload(7s, [this] {
+    cluster.inject_fault({.action = FaultAction::drain, .duration = 2s}, draw_machine_nodes());
+  });
+  compare_users(
+      [this](const auto& usage, const auto& expected) { expect_agreement(usage, expected); });
+  EXPECT_NEAR(recorded_bytes, expected_bytes, 0.001 * expected_bytes);
+}
+
+TEST_P(UsageSearchTest, FailedInstanceNeitherAddsServiceNorHidesAnOutage) {
+  run_workload(11s, [this] {
+    const auto user = to_id<UserId>(users[random.draw_index(users.size())]);
+    const auto instances = cluster.list_serving_instances(get_network().get_terminal_host(user));
+    cluster.inject_fault(draw_outage(4), {instances.begin(), instances.end()});
+  });
+  Epoch downtime_epochs = 0;
+  compare_users([&](const usage::TerminalUsage& usage, const ExpectedUsage& expected) {
+    const usage::UsageTotals totals = usage.sum_days();
+    EXPECT_LE(totals.served_epochs + totals.count_lost_epochs() + totals.unknown_epochs,
+              get_epoch(end_time - 1500ms));
+    // Each of the two failures costs a takeover, and the records that were not collected.
+    EXPECT_LE(totals.unknown_epochs, 2 * get_epoch(6s));
+    for (const auto& [epochs, cause] : usage.outages) EXPECT_LE(epochs.end - epochs.start, 40);
+    EXPECT_GE(totals.served_epochs, expected.guaranteed.get_length() - 150);
+    downtime_epochs += totals.lost_epochs[to_index(OutageCause::platform_down)];
+  });
+  EXPECT_GT(downtime_epochs, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UsageSearchTest, list_search_seeds());
+
+}  // namespace
+}  // namespace skylease

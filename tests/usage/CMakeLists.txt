@@ -1,0 +1,1 @@
+skylease_add_test(usage skylease_usage)

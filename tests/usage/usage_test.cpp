@@ -1,0 +1,191 @@
+#include <gmock/gmock.h>
+
+#include "support/temporary_directory.hpp"
+#include "usage/usage_report.hpp"
+
+namespace skylease::usage {
+namespace {
+
+using customer::OutageCause;
+using std::chrono::days;
+using wire::UsageRecord;
+
+constexpr UserId user{7};
+constexpr Epoch epochs_per_day = days(1) / epoch_duration;
+constexpr std::chrono::sys_days first_day = std::chrono::year(2025) / 1 / 1;
+
+UsageRecord make_service(EpochRange epochs, Assignment assignment = 0,
+                         const std::vector<Outage>& outages = {}) {
+  UsageRecord record;
+  record.set_subject(to_index(user));
+  record.set_start_epoch(epochs.start);
+  record.set_end_epoch(epochs.end);
+  record.set_assignment(assignment);
+  record.set_has_minimum(true);
+  record.set_had_minimum_before(epochs.start > 0);
+  record.set_downlink_rate_sum_bps(80 * (epochs.end - epochs.start));
+  for (const auto& [lost, cause] : outages) {
+    record.add_outages(lost.start - epochs.start);
+    record.add_outages(lost.end - lost.start);
+    record.add_outages(to_index(cause));
+  }
+  return record;
+}
+
+UsageRecord make_host_record(UsageRecord::Kind kind, EpochRange epochs, Assignment assignment) {
+  UsageRecord record;
+  record.set_kind(kind);
+  record.set_start_epoch(epochs.start);
+  record.set_end_epoch(epochs.end);
+  record.set_assignment(assignment);
+  return record;
+}
+
+class UsageTest : public testing::Test {
+ protected:
+  std::unique_ptr<UsageStore> open_store(const std::string& name) const {
+    return std::make_unique<UsageStore>(directory.get_path() / name);
+  }
+
+  static TerminalUsage read_usage(UsageStore& source, Epoch current_epoch, int first_index = 0,
+                                  int last_index = 0, const std::string& fleet = "") {
+    return UsageReader(source, {{first_day},
+                                first_day + days(first_index),
+                                first_day + days(last_index),
+                                current_epoch,
+                                fleet})
+        .read_terminal(user, TerminalHostId{});
+  }
+
+  /// Returns the served, lost and unknown epochs.
+  static std::array<Epoch, 3> count_epochs(const TerminalUsage& usage) {
+    const UsageTotals totals = usage.sum_days();
+    return {totals.served_epochs, totals.count_lost_epochs(), totals.unknown_epochs};
+  }
+
+  /// Returns the number of round trips.
+  static int exchange_records(UsageStore& caller, UsageStore& callee) {
+    wire::UsageExchange message = caller.start_exchange();
+    for (int round_count = 1;; ++round_count) {
+      const wire::UsageExchange answer = callee.answer_exchange(message);
+      message = caller.answer_exchange(answer);
+      if (message.changes().empty() && answer.changes().empty()) return round_count;
+    }
+  }
+
+  TemporaryDirectory directory;
+  std::unique_ptr<UsageStore> store = open_store("first");
+};
+
+TEST_F(UsageTest, RepeatedAndOutdatedVersionsCountOnce) {
+  store->add_records(1, {make_service({0, 100}), make_service({0, 300}), make_service({0, 200})});
+  const TerminalUsage usage = read_usage(*store, 300);
+  EXPECT_EQ(count_epochs(usage), (std::array<Epoch, 3>{300, 0, 0}));
+  EXPECT_EQ(usage.sum_days().downlink_bytes, 300);
+}
+
+TEST_F(UsageTest, SupersededInstanceAddsItsServiceButNotItsOutage) {
+  store->add_records(1, {make_service({0, 500}, 0, {{{103, 500}, OutageCause::missed_grant_map}})});
+  store->add_records(2, {make_host_record(UsageRecord::TENURE, {100, 100}, 11),
+                         make_service({100, 400}, 11, {{{100, 104}, OutageCause::platform_down}})});
+  const TerminalUsage usage = read_usage(*store, 500);
+  EXPECT_EQ(count_epochs(usage), (std::array<Epoch, 3>{399, 1, 100}));
+  ASSERT_EQ(usage.outages.size(), 1);
+  EXPECT_EQ(usage.outages[0].epochs.start, 103);
+}
+
+TEST_F(UsageTest, GapIsAnOutageOnlyWhileTheAssignedInstanceIsKnownToBeDown) {
+  store->add_records(
+      1, {make_service({0, 100}), make_host_record(UsageRecord::DOWNTIME, {130, 900}, 0),
+          make_host_record(UsageRecord::DOWNTIME, {0, 130}, 1),
+          make_host_record(UsageRecord::TENURE, {185, 200}, 11), make_service({300, 1000}, 11)});
+  const TerminalUsage usage = read_usage(*store, 1000);
+  EXPECT_EQ(count_epochs(usage), (std::array<Epoch, 3>{800, 70, 130}));
+  EXPECT_EQ(usage.sum_days().lost_epochs[to_index(OutageCause::platform_down)], 70);
+  EXPECT_DOUBLE_EQ(usage.sum_days().get_availability().value(), 800.0 / 870);
+}
+
+TEST_F(UsageTest, DayInsideALongDowntimeIsLost) {
+  const EpochRange downtime{100, 3 * epochs_per_day};
+  store->add_records(1, {make_service({0, 100}), make_service({downtime.end, downtime.end + 10}),
+                         make_host_record(UsageRecord::DOWNTIME, downtime, 0)});
+  const TerminalUsage usage = read_usage(*store, downtime.end + 10, 1, 2);
+  EXPECT_EQ(usage.days[0].count_lost_epochs(), epochs_per_day);
+  EXPECT_EQ(usage.days[1].get_availability(), 0);
+  EXPECT_EQ(usage.outages.size(), 1);
+}
+
+TEST_F(UsageTest, NothingIsOwedAfterARelease) {
+  UsageRecord released = make_service({0, 100});
+  released.set_has_ended_minimum(true);
+  store->add_records(1, {make_service({0, 100}), released});
+  EXPECT_EQ(count_epochs(read_usage(*store, 900)), (std::array<Epoch, 3>{100, 0, 0}));
+}
+
+TEST_F(UsageTest, MinimumThatTheNextTenureLacksEndsThere) {
+  store->add_records(
+      1, {make_service({0, 100}), make_host_record(UsageRecord::TENURE, {150, 170}, 11)});
+  EXPECT_EQ(count_epochs(read_usage(*store, 900)), (std::array<Epoch, 3>{100, 20, 50}));
+}
+
+TEST_F(UsageTest, FleetHasOnlyTheTimeOfItsMembership) {
+  Records records{make_service({0, 100}, 0, {{{5, 9}, OutageCause::fade}}),
+                  make_service({100, 150})};
+  records[0].set_fleet("seller");
+  records[1].set_fleet("buyer");
+  store->add_records(1, records);
+  EXPECT_THAT(store->list_fleet_users("seller"), testing::ElementsAre(user));
+  const TerminalUsage usage = read_usage(*store, 150, 0, 0, "buyer");
+  EXPECT_EQ(count_epochs(usage), (std::array<Epoch, 3>{50, 0, 0}));
+  EXPECT_EQ(usage.sum_days().downlink_bytes, 50);
+}
+
+TEST_F(UsageTest, RecordsOfALostOriginSpreadThroughAnotherStoreInPages) {
+  constexpr Epoch record_count = 20'000;
+  Records records;
+  for (Epoch epoch = 0; epoch < record_count; ++epoch)
+    records.push_back(make_service({epoch, epoch + 1}));
+  store->add_records(~std::uint64_t{0}, records);
+  const auto second = open_store("second");
+  const auto third = open_store("third");
+  third->add_records(3, {make_service({record_count, record_count + 5})});
+  EXPECT_GT(exchange_records(*store, *second), 2);
+  exchange_records(*third, *second);
+  for (UsageStore* const copy : {second.get(), third.get()})
+    EXPECT_EQ(read_usage(*copy, record_count + 5).sum_days().served_epochs, record_count + 5);
+  EXPECT_EQ(exchange_records(*third, *second), 1);
+}
+
+TEST_F(UsageTest, RestoredCopyCatchesUpWithItsEarlierOrigin) {
+  store->add_records(1, {make_service({0, 100})});
+  store->write_copy(directory.get_path() / "backup");
+  store->add_records(1, {make_service({0, 200})});
+  const auto restored = open_store("backup");
+  EXPECT_EQ(count_epochs(read_usage(*restored, 200)), (std::array<Epoch, 3>{100, 0, 100}));
+  exchange_records(*restored, *store);
+  EXPECT_EQ(count_epochs(read_usage(*restored, 200)), (std::array<Epoch, 3>{200, 0, 0}));
+}
+
+TEST_F(UsageTest, OnlyExpiredRecordsAreDeleted) {
+  store->add_records(1, {make_service({0, 100}), make_service({100, 200})});
+  store->delete_expired_records(150);
+  EXPECT_EQ(count_epochs(read_usage(*store, 200)), (std::array<Epoch, 3>{100, 0, 0}));
+}
+
+TEST_F(UsageTest, RefusesADamagedFileAndALaterFormat) {
+  directory.write_file("damaged", std::string(4096, 'x'));
+  EXPECT_THROW(open_store("damaged"), DamagedDatabaseError);
+  Database(directory.get_path() / "first").run_script("PRAGMA user_version = 2");
+  EXPECT_THAT([&] { open_store("first"); },
+              testing::ThrowsMessage<DatabaseError>(testing::HasSubstr("format version is 2")));
+}
+
+TEST(CalendarTest, EpochBelongsToTheDayInWhichItStarts) {
+  const customer::Calendar calendar{first_day + days(1) - 250ms};
+  EXPECT_EQ(calendar.get_day(2), first_day);
+  EXPECT_EQ(calendar.get_next_day_epoch(0), 3);
+  EXPECT_EQ(calendar.get_day(3), first_day + days(1));
+}
+
+}  // namespace
+}  // namespace skylease::usage
