@@ -21,6 +21,8 @@ class AcknowledgementQueue {
 
   std::size_t size() const { return waiters_.size(); }
   bool contains(UserId user) const { return waiters_.contains(user); }
+  void prefetch_index(UserId user) const { waiters_.prefetch_index(user); }
+  void prefetch_waiter(UserId user) const { waiters_.prefetch_value(user); }
   /// True if `user` is not queued, and has a planned link: one with a floor, if it has a minimum.
   bool can_acknowledge(UserId user) const;
 

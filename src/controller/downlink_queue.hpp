@@ -1,8 +1,8 @@
 // Collects receipts and answers, so that they leave in few datagrams.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
-#include <map>
 
 #include "controller/environment.hpp"
 
@@ -24,7 +24,7 @@ class DownlinkQueue {
   }
   /// Tells `node` that it has forwarded an uplink of an instance below `assignment`.
   void add_assignment(AccessNodeId node, TerminalHostId host, Assignment assignment) {
-    pending_[{node, host}].assignment = assignment;
+    find_pending(node, host).assignment = assignment;
   }
   void add_receipt(AccessNodeId node, TerminalHostId host, std::uint64_t batch_id);
   void add_answer(AccessNodeId node, const Answer& answer);
@@ -32,15 +32,23 @@ class DownlinkQueue {
                       const std::function<void(AccessNodeId, const wire::Message&)>& send_message);
 
  private:
+  using Key = std::pair<AccessNodeId, TerminalHostId>;
+
   struct Pending {
+    Key key;
     Assignment assignment = 0;
     std::vector<std::uint64_t> batch_ids;
     std::vector<Answer> answers;
   };
 
+  /// Adds it if it is missing.
+  Pending& find_pending(AccessNodeId node, TerminalHostId host);
+
   const Environment& environment_;
   std::function<void(const Answer&)> answer_observer_;
-  std::map<std::pair<AccessNodeId, TerminalHostId>, Pending> pending_;
+  boost::unordered_flat_map<Key, std::size_t> indexes_;
+  /// Those from `indexes_.size()` on are empty, and keep their memory for the next flush.
+  std::vector<Pending> pending_;
 };
 
 }  // namespace skylease::controller

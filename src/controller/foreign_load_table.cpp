@@ -20,19 +20,22 @@ std::vector<TileLoad> ForeignLoadTable::merge_loads(RegionId source,
     total.best_effort_kbps += load.best_effort_kbps - previous.best_effort_kbps;
     totals.push_back(total);
   };
+  auto& entries = entries_[source];
   for (const TileLoad& load : loads)
-    store_load(entries_.try_emplace({source, load.tile}, Entry{{load.tile}}).first->second, load);
-  const Key end_key{source, to_id<TileId>(decode_end_key(message.end_tile()))};
-  for (auto next = entries_.lower_bound({source, to_id<TileId>(message.first_tile())});
-       next != entries_.end() && next->first < end_key; ++next) {
-    store_load(next->second, {next->first.second});
+    store_load(entries.try_emplace(load.tile, Entry{{load.tile}}).first->second, load);
+  const auto end_tile = to_id<TileId>(decode_end_key(message.end_tile()));
+  for (auto next = entries.lower_bound(to_id<TileId>(message.first_tile()));
+       next != entries.end() && next->first < end_tile; ++next) {
+    store_load(next->second, {next->first});
   }
   return totals;
 }
 
 std::vector<TileLoad> ForeignLoadTable::get_loads() const {
   const auto totals = std::views::values(totals_);
-  return {totals.begin(), totals.end()};
+  std::vector<TileLoad> loads(totals.begin(), totals.end());
+  std::ranges::sort(loads, {}, &TileLoad::tile);
+  return loads;
 }
 
 }  // namespace skylease::controller

@@ -2,6 +2,8 @@
 // starts with them.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
 #include "controller/border_exchange.hpp"
@@ -14,20 +16,18 @@ class ForeignLoadTable {
   /// the tile range of `message`. Returns the totals of the changed tiles.
   std::vector<TileLoad> merge_loads(RegionId source, const wire::BorderLoads& message,
                                     std::span<const TileLoad> loads);
-  /// Returns the total of each tile.
+  /// Returns the total of each tile, by ascending tile.
   std::vector<TileLoad> get_loads() const;
 
  private:
-  using Key = std::pair<RegionId, TileId>;
-
   struct Entry {
     TileLoad load;
     PublicationVersion version;
   };
 
-  std::map<Key, Entry> entries_;
+  std::map<RegionId, boost::container::flat_map<TileId, Entry>> entries_;
   /// A tile has several sources after a split.
-  std::map<TileId, TileLoad> totals_;
+  boost::unordered_flat_map<TileId, TileLoad> totals_;
 };
 
 }  // namespace skylease::controller

@@ -33,6 +33,7 @@ class Leadership {
     for (const LedgerEntry& entry : entries) {
       proposals_.prefetch_index(entry.user);
       planner_.prefetch_index(entry.user);
+      users_.prefetch_commit(entry.user);
     }
     for (const LedgerEntry& entry : entries) proposals_.prefetch_proposal(entry.user);
   }

@@ -15,46 +15,47 @@ namespace skylease::controller {
 /// users in the cache.
 class NewcomerQueue {
  public:
-  bool is_empty() const { return due_users_.empty(); }
+  bool is_empty() const { return groups_.empty(); }
 
   void push_user(UserId user, TileId tile, Epoch epoch) {
-    if (is_empty()) {
-      due_epoch_ = epoch;
-      return due_users_.push_back(user);
-    }
-    const auto [entry, inserted] = users_by_tile_.try_emplace(tile);
-    if (inserted) tiles_.push_back({tile, epoch});
-    entry->second.push_back(user);
+    if (is_empty()) return groups_.push_back({tile, epoch, {user}});
+    Group*& group = open_groups_[tile];
+    if (!group) group = &groups_.emplace_back(Group{tile, epoch});
+    group->users.push_back(user);
   }
 
-  UserId get_next_user() const { return due_users_.front(); }
+  UserId get_next_user() const { return groups_.front().users[next_index_]; }
   /// Returns for how long the first user of the next user's tile has waited in `epoch`, or 0.
-  Epoch get_wait_epochs(Epoch epoch) const { return is_empty() ? 0 : epoch - due_epoch_; }
-  /// Returns the user that leaves `distance` positions after the next, if that is known already.
+  Epoch get_wait_epochs(Epoch epoch) const {
+    return is_empty() ? 0 : epoch - groups_.front().first_epoch;
+  }
+  /// Returns the user that leaves `distance` positions after the next, unless others arrive.
   std::optional<UserId> find_later_user(std::size_t distance) const {
-    return distance < due_users_.size() ? std::optional(due_users_[distance]) : std::nullopt;
+    distance += next_index_;
+    for (const Group& group : groups_) {
+      if (distance < group.users.size()) return group.users[distance];
+      distance -= group.users.size();
+    }
+    return std::nullopt;
   }
 
   void pop_user() {
-    due_users_.pop_front();
-    if (!due_users_.empty() || tiles_.empty()) return;
-    const auto entry = users_by_tile_.find(tiles_.front().tile);
-    due_epoch_ = tiles_.front().first_epoch;
-    due_users_.assign(entry->second.begin(), entry->second.end());
-    users_by_tile_.erase(entry);
-    tiles_.pop_front();
+    if (++next_index_ < groups_.front().users.size()) return;
+    next_index_ = 0;
+    groups_.pop_front();
+    if (!is_empty()) open_groups_.erase(groups_.front().tile);
   }
 
  private:
-  struct WaitingTile {
+  struct Group {
     TileId tile{};
     Epoch first_epoch = 0;
+    std::vector<UserId> users;
   };
 
-  std::deque<UserId> due_users_;
-  Epoch due_epoch_ = 0;  ///< When the first of the `due_users_` arrived.
-  std::deque<WaitingTile> tiles_;
-  boost::unordered_flat_map<TileId, std::vector<UserId>> users_by_tile_;
+  std::deque<Group> groups_;
+  std::size_t next_index_ = 0;                             ///< In the first group.
+  boost::unordered_flat_map<TileId, Group*> open_groups_;  ///< All but the first.
 };
 
 }  // namespace skylease::controller

@@ -80,10 +80,21 @@ void ServedUsers::send_committed_answer(const LedgerEntry& entry, AccessNodeId n
 }
 
 void ServedUsers::handle_planned_users(std::span<const UserId> users) {
-  for (std::size_t start = 0; start < users.size(); start += 2 * prefetch_distance) {
-    const auto group = users.subspan(start, std::min(2 * prefetch_distance, users.size() - start));
-    for (const UserId user : group) environment_.ledger.prefetch_entry(user);
-    acknowledgements_.handle_planned_users(group);
+  // Each stage follows the index that the previous one has loaded.
+  for (std::size_t index = 0; index < users.size(); ++index) {
+    if (index + 2 * prefetch_distance < users.size()) {
+      const UserId user = users[index + 2 * prefetch_distance];
+      environment_.ledger.prefetch_index(user);
+      acknowledgements_.prefetch_index(user);
+      planner_.prefetch_index(user);
+    }
+    if (index + prefetch_distance < users.size()) {
+      const UserId user = users[index + prefetch_distance];
+      environment_.ledger.prefetch_entry(user);
+      acknowledgements_.prefetch_waiter(user);
+      if (const scheduler::UserState* state = planner_.find_user(user)) prefetch_object(*state);
+    }
+    acknowledgements_.handle_planned_users(users.subspan(index, 1));
   }
 }
 

@@ -43,6 +43,10 @@ class ServedUsers : private AdmissionParts {
   /// Passes the load of the next unregistered user to the forecast.
   void register_next_load();
 
+  /// These two start to load what a request or a commit of `user` will look up.
+  void prefetch_request(UserId user) const { loads_.prefetch_index(user); }
+  void prefetch_commit(UserId user) const { acknowledgements_.prefetch_index(user); }
+
   void handle_report(const TerminalReport& report, std::uint64_t version, AccessNodeId node);
   /// Passes a report, which can be a request's, to the planner, the forecasts and the ledger.
   /// Requires that the planner has the user.

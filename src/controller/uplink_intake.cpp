@@ -111,6 +111,7 @@ void UplinkIntake::apply_requests(std::span<const AdmissionRequest> requests,
     environment_.ledger.prefetch_index(request.report.user);
     proposals_.prefetch_index(request.report.user);
     planner_.prefetch_index(request.report.user);
+    users_.prefetch_request(request.report.user);
   }
   for (const AdmissionRequest& request : requests) {
     environment_.ledger.prefetch_entry(request.report.user);

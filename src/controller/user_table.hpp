@@ -41,6 +41,9 @@ class UserTable {
     indexes_.set_index(user, free_indexes_.front());
     values_[free_indexes_.front()] = value;
     free_indexes_.pop_front();
+    constexpr std::size_t prefetch_distance = 8;
+    if (free_indexes_.size() > prefetch_distance)
+      prefetch_object(values_[free_indexes_[prefetch_distance]]);
   }
 
   /// Erases and returns the value of `user`, which must have one.
