@@ -25,3 +25,6 @@ target_link_libraries(forecast_benchmark PRIVATE CLI11::CLI11 skylease_forecast 
 
 add_executable(prepare_usage prepare_usage.cpp)
 target_link_libraries(prepare_usage PRIVATE CLI11::CLI11 skylease_usage)
+
+add_executable(hold_benchmark holds/hold_benchmark.cpp)
+target_link_libraries(hold_benchmark PRIVATE CLI11::CLI11 skylease_simulator)

@@ -205,6 +205,10 @@ class Controller final : public Node, private raft::Host {
     return ledger_.continue_snapshot() && (!leadership_ || leadership_->has_time_before_pass());
   }
 
+  std::size_t estimate_snapshot_bytes() const override {
+    return typical_ledger_row_bytes * ledger_.get_entries().size();
+  }
+
   std::string save_snapshot() override {
     return terminal_copies_.append_copies(ledger_.finish_snapshot());
   }

@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t max_scanned_entry_count = 16'384;
 /// All regions state their ledgers to a new leader of the registry at once.
 constexpr std::size_t max_calls_before_page = 2;
+/// From this many open requests, the statements of admissions are a significant load.
+constexpr std::size_t min_burst_request_count = 768;
 
 bool has_room(const PackedValues& rows) {
   return std::cmp_less(rows.size(),
@@ -26,8 +28,17 @@ HoldClient::HoldClient(const Environment& environment, const scheduler::Planner&
         return customer::list_registry_members(environment.network);
       }) {}
 
+// Without the fields that the registry does not use, an admission usually equals its hold.
+LedgerEntry HoldClient::make_charge(LedgerEntry entry) const {
+  if (!has_had_burst_) return entry;
+  entry.reason = entry.change_refusal = AdmissionReason::none;
+  entry.admission_epoch = entry.redirected_sequence = 0;
+  return entry;
+}
+
 void HoldClient::request_hold(const LedgerEntry& entry) {
-  Request& request = requests_[entry.user] = {entry};
+  has_had_burst_ |= requests_.size() >= min_burst_request_count;
+  Request& request = requests_[entry.user] = {make_charge(entry)};
   request.entry.state = LedgerState::admitted;
   queued_requests_.push_back(entry.user);
 }
@@ -61,12 +72,17 @@ bool HoldClient::try_append_charge(UserId user, wire::ChargeCall& call) {
   // `end_request` marks the user again.
   if (state == Request::State::sent) return false;
   const LedgerEntry* const committed = environment_.ledger.find_entry(user);
-  LedgerEntry charge = committed ? *committed : LedgerEntry{user, 1};
+  LedgerEntry charge = committed ? make_charge(*committed) : LedgerEntry{user, 1};
   if (state == Request::State::held) charge = make_hold(request->second.entry, committed);
   // The planner has a move before the ledger does, and a later request must not overtake it.
   if (const scheduler::UserState* const planned = planner_.find_user(user);
       planned && planned->report_version > 0 && charge.state == LedgerState::admitted) {
     charge.set_report(make_location_report(*planned));
+  }
+  if (const auto hold = session_.new_holds.find(user); hold != session_.new_holds.end()) {
+    const bool is_unchanged = hold->second == charge;
+    session_.new_holds.erase(hold);
+    if (is_unchanged) return true;
   }
   if (is_charge(charge)) {
     session_.stated_users.insert(user);
@@ -170,8 +186,9 @@ bool HoldClient::try_apply_reply(const wire::ChargeReply& reply) {
     request.untaken_verdict = verdict;
     verdicts_.push_back(verdict.user);
     const LedgerEntry* const committed = environment_.ledger.find_entry(verdict.user);
-    if (!verdict.is_admitted && !(committed && is_charge(*committed)))
-      session_.stated_users.erase(verdict.user);
+    if (committed && is_charge(*committed)) continue;
+    if (!verdict.is_admitted) session_.stated_users.erase(verdict.user);
+    if (verdict.is_admitted && has_had_burst_) session_.new_holds[verdict.user] = request.entry;
   }
   return true;
 }
@@ -192,6 +209,7 @@ void HoldClient::handle_timer(Epoch epoch) {
   registry_.handle_timer();
   if (requests_.empty()) queued_requests_.clear();
   shrink_if_sparse(requests_);
+  shrink_if_sparse(session_.new_holds);
   if (!registry_.has_leader()) return;
   if (session_.phase == Phase::closed) {
     session_.phase = Phase::opening;

@@ -53,6 +53,9 @@ class HoldClient {
     std::vector<LedgerEntry> inquiries;
     /// The registry can have a charge or a request of these users from this session.
     boost::unordered_flat_set<UserId> stated_users;
+    /// The holds of users without an earlier charge. The registry has exactly these charges, so the
+    /// next statement of such a user is omitted if it is equal.
+    boost::unordered_flat_map<UserId, LedgerEntry> new_holds;
   };
 
   struct Request {
@@ -64,6 +67,7 @@ class HoldClient {
     std::optional<HoldVerdict> untaken_verdict;
   };
 
+  LedgerEntry make_charge(LedgerEntry entry) const;
   /// Appends the charge of `user`. Returns false if that must wait for a verdict.
   bool try_append_charge(UserId user, wire::ChargeCall& call);
   void append_inquiry_answers(wire::ChargeCall& call);
@@ -84,6 +88,7 @@ class HoldClient {
   rpc::LeaderClient registry_;
   std::uint64_t session_id_ = 1;
   Session session_;
+  bool has_had_burst_ = false;  ///< From then on, `Session::new_holds` is used.
   boost::unordered_flat_map<UserId, Request> requests_;
   std::deque<UserId> queued_requests_;  ///< It can also have users in other states.
   std::deque<UserId> verdicts_;         ///< Likewise.

@@ -71,7 +71,10 @@ void CustomerRows::store_row(const wire::Customer& row) {
     index_name(row, /*is_added=*/true);
   }
   const auto block = blocks_.try_emplace(get_block_start(row.user()), users_per_block).first;
-  row.SerializeAsString().swap(block->second[row.user() - block->first]);
+  std::string& bytes = block->second[row.user() - block->first];
+  byte_count_ -= bytes.size();
+  row.SerializeAsString().swap(bytes);
+  byte_count_ += bytes.size();
 }
 
 }  // namespace skylease::customer

@@ -27,6 +27,8 @@ class CustomerRows {
   const std::set<std::string>& get_duplicate_names() const { return duplicate_names_; }
   /// Omits deleted terminals.
   std::size_t get_terminal_count() const { return terminal_count_; }
+  /// Returns the size of all encoded rows.
+  std::size_t get_byte_count() const { return byte_count_; }
 
   /// `row` must have a position.
   void store_row(const wire::Customer& row);
@@ -38,6 +40,7 @@ class CustomerRows {
   std::set<std::pair<std::string, UserId>> names_;
   std::set<std::string> duplicate_names_;
   std::size_t terminal_count_ = 0;
+  std::size_t byte_count_ = 0;
 };
 
 }  // namespace skylease::customer

@@ -2,6 +2,7 @@
 // load. Reserving for them is deferred, so that adding a load takes constant time.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <optional>
 #include <vector>
 
@@ -15,6 +16,7 @@ class Backlog {
     Vec3 centre;
     float shortfall = 0;  ///< Demand minus quota, in reference units.
     std::uint32_t account_index = 0;
+    std::uint32_t group = 0;  ///< Of the tile.
   };
 
   /// Inserts or replaces the account's entry, or removes it if `entry.shortfall` is not positive.
@@ -40,7 +42,18 @@ class Backlog {
     double added_load = 0;
   };
 
+  struct GroupShortfall {
+    Vec3 centre;
+    double shortfall = 0;
+    int entry_count = 0;
+  };
+
+  /// Returns an upper bound of the shortfalls that can share a beam with `centre`.
+  double bound_nearby_shortfall(const BeamReach& reach, const Vec3& centre) const;
+
   boost::unordered_flat_map<std::uint32_t, Group> groups_;
+  /// The sums of `entries_`, for the tile groups that have any.
+  boost::container::flat_map<std::uint32_t, GroupShortfall> group_shortfalls_;
   std::vector<Entry> entries_;
   std::vector<std::optional<std::uint32_t>> entry_indexes_;  ///< By account.
 };

@@ -1,6 +1,6 @@
 #include "forecast/request_batches.hpp"
 
-#include <queue>
+#include <set>
 
 namespace skylease::forecast {
 namespace {
@@ -9,6 +9,9 @@ namespace {
 constexpr std::size_t max_survey_count = 256;
 /// In links. A few tenths of a second.
 constexpr std::size_t max_work_per_call = 8'000'000;
+/// Each call evaluates all waiting requests again, which takes about half as long as this many
+/// links each.
+constexpr std::size_t extra_work_per_request = 200;
 
 }  // namespace
 
@@ -31,13 +34,13 @@ class RequestBatches::Batch {
   }
 
   bool needs_surveys() const { return !survey_queue_.empty(); }
-  /// Surveys the tiles with the oldest requests, and decides what their quotas then cover. Returns
-  /// the work done, in links.
+  /// Surveys the next tiles, and decides what their quotas then cover. Returns the work done, in
+  /// links.
   std::size_t run_surveys() {
-    std::vector<std::size_t> indexes;
-    std::vector<AdmissionLoad> loads;
-    for (; needs_surveys() && indexes.size() < max_survey_count; survey_queue_.pop())
-      loads.push_back(loads_[indexes.emplace_back(survey_queue_.top())]);
+    const std::vector<std::size_t> indexes = take_survey_indexes();
+    std::vector<AdmissionLoad> loads(indexes.size());
+    std::ranges::transform(indexes, loads.begin(),
+                           [&](std::size_t index) { return loads_[index]; });
     std::vector<Survey> surveys = evaluator_.survey_requests(loads);
     for (std::size_t position = 0; position < indexes.size(); ++position) {
       surveys[position].waiting_count =
@@ -61,10 +64,29 @@ class RequestBatches::Batch {
     std::uint32_t length = 1;
   };
 
+  /// Takes the oldest requests, each with some others of its tile group, which share its geometry.
+  std::vector<std::size_t> take_survey_indexes() {
+    std::vector<std::size_t> indexes;
+    while (needs_surveys() && indexes.size() < max_survey_count) {
+      const std::uint32_t group = get_tile_group(loads_[*survey_queue_.begin()].tile);
+      auto next = queue_by_group_.lower_bound({group, 0});
+      for (std::size_t count = 0;
+           count < max_joint_survey_count && next != queue_by_group_.end() && next->first == group;
+           ++count, next = queue_by_group_.erase(next)) {
+        survey_queue_.erase(indexes.emplace_back(next->second));
+      }
+    }
+    std::ranges::sort(indexes);
+    return indexes;
+  }
+
   bool try_decide(std::size_t index, const Survey* survey) {
     const auto [verdict, fit] =
         evaluator_.evaluate_request(loads_[index], survey, /*keeps_load=*/true);
-    if (fit == Fit::needs_survey) survey_queue_.push(index);
+    if (fit == Fit::needs_survey) {
+      survey_queue_.insert(index);
+      queue_by_group_.emplace(get_tile_group(loads_[index].tile), index);
+    }
     if (fit == Fit::needs_scan) scan_loads_.push_back(loads_[index]);
     verdicts_[index] = verdict;
     return verdict.has_value();
@@ -76,7 +98,8 @@ class RequestBatches::Batch {
   boost::unordered_flat_map<TileId, Chain> chains_;
   std::vector<std::uint32_t> next_indexes_;  ///< By request, in its chain, like the next.
   std::vector<std::uint32_t> chain_positions_;
-  std::priority_queue<std::size_t, std::vector<std::size_t>, std::greater<>> survey_queue_;
+  std::set<std::size_t> survey_queue_;  ///< The indexes of requests that need a survey.
+  std::set<std::pair<std::uint32_t, std::size_t>> queue_by_group_;  ///< The same.
   std::vector<AdmissionLoad> scan_loads_;
 };
 
@@ -85,8 +108,8 @@ std::vector<std::optional<AdmissionVerdict>> RequestBatches::admit_requests(
   Reservations& reservations = evaluator_.get_reservations();
   if (reservations.is_rebuild_urgent()) reservations.continue_urgent_rebuild();
   Batch batch(evaluator_, loads);
-  for (std::size_t work = 0; work < max_work_per_call && batch.needs_surveys();)
-    work += batch.run_surveys();
+  const std::size_t max_work = max_work_per_call + extra_work_per_request * loads.size();
+  for (std::size_t work = 0; work < max_work && batch.needs_surveys();) work += batch.run_surveys();
   if (!batch.get_scan_loads().empty()) continue_scan(batch.get_scan_loads());
   return batch.take_verdicts();
 }

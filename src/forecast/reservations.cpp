@@ -75,8 +75,8 @@ ForecastWindow::Change Reservations::advance_window(Epoch epoch) {
 void Reservations::handle_demand_change(const TileAccount& account) {
   rebuilds_.handle_demand_change();
   const double shortfall = account.get_shortfall();
-  const double growth =
-      backlog_.update_entry({account.centre, static_cast<float>(shortfall), account.index});
+  const double growth = backlog_.update_entry(
+      {account.centre, static_cast<float>(shortfall), account.index, get_tile_group(account.tile)});
   backlog_revision_ += shortfall > 0 && account.get_required() > account.quota.reserved;
   if (growth > 0) backlog_.record_added_load(beam_reach_, account.centre, growth);
 }

@@ -78,7 +78,9 @@ void RegularSample::append_links(TileId tile, const Vec3& centre,
     visible_slots[visible_count] = slot;
     visible_count += frames_[slot].footprint.get_clearance(point) >= 0;
   }
-  charge_work(Work::forecast_link, visible_count);
+  // The unit cost includes a share of a short list's fixed cost. See journal/holds-at-scale.md.
+  const std::size_t short_count = std::min<std::size_t>(visible_count, 48);
+  charge_work(Work::forecast_link, short_count + (visible_count - short_count) / 8);
   if (const double avoidance_deg = network_->gso_avoidance_deg; avoidance_deg > 0) {
     const auto is_avoided = [&](std::uint32_t slot) {
       const auto [x_km, y_km, z_km] = frames_[slot].footprint.position;

@@ -101,6 +101,21 @@ LinkLists find_regular_links(const ForecastWindow& window, TileId tile, const Ve
   return lists;
 }
 
+/// Splits `surveys`, which are sorted by tile, into parts that are surveyed jointly.
+std::vector<std::span<Survey* const>> split_by_group(std::span<Survey* const> surveys) {
+  std::vector<std::span<Survey* const>> parts;
+  for (; !surveys.empty(); surveys = surveys.subspan(parts.back().size())) {
+    const std::uint32_t group = get_tile_group(surveys.front()->account->tile);
+    std::size_t count = 1;
+    while (count < std::min(surveys.size(), max_joint_survey_count) &&
+           get_tile_group(surveys[count]->account->tile) == group) {
+      ++count;
+    }
+    parts.push_back(surveys.first(count));
+  }
+  return parts;
+}
+
 /// Returns the least free capacity and its instant, or infinity and null.
 std::pair<double, const Survey::Instant*> find_fullest_instant(const Survey& survey) {
   const Efficiency& efficiency = survey.account->quota.efficiency;
@@ -186,24 +201,40 @@ std::vector<Survey> TileSurveyor::survey_tiles(std::span<TileAccount* const> acc
   std::vector<Survey*> sorted_surveys(surveys.size());
   std::ranges::transform(surveys, sorted_surveys.begin(), [](Survey& survey) { return &survey; });
   std::ranges::sort(sorted_surveys, {}, [](const Survey* survey) { return survey->account->tile; });
-  window_.get_workers().run_tasks(
-      surveys.size(), search_work_factor * window_.get_satellite_count(), [&](std::size_t index) {
-        Survey& survey = *sorted_surveys[index];
-        find_links(survey);
-        update_coverage(survey, epoch);
-        if (survey.account->constraint == Constraint::floors) {
-          survey_floors(survey);
-        } else {
-          survey_minimums(survey, epoch, needs_own_search);
-        }
-        survey.free_capacity = find_free_capacity(survey);
-      });
+  const std::vector<std::span<Survey* const>> groups = split_by_group(sorted_surveys);
+  const Workers& workers = window_.get_workers();
+  workers.run_tasks(groups.size(), window_.get_satellite_count(),
+                    [&](std::size_t index) { find_joint_links(groups[index]); });
+  workers.run_tasks(surveys.size(), search_work_factor * window_.get_satellite_count(),
+                    [&](std::size_t index) {
+                      Survey& survey = *sorted_surveys[index];
+                      list_instants(survey);
+                      update_coverage(survey, epoch);
+                      if (survey.account->constraint == Constraint::floors) {
+                        survey_floors(survey);
+                      } else {
+                        survey_minimums(survey, epoch, needs_own_search);
+                      }
+                      survey.free_capacity = find_free_capacity(survey);
+                    });
   return surveys;
 }
 
-void TileSurveyor::find_links(Survey& survey) const {
+// Under 12,000 satellites, a group's frames take 30 kB in one sample and 1 MB in all.
+void TileSurveyor::find_joint_links(std::span<Survey* const> surveys) const {
+  for (const RegularSample& sample : window_.get_samples()) {
+    for (Survey* const survey : surveys) {
+      survey->regular_links.add_list([&](std::vector<TileLink>& links) {
+        const bool is_first = &sample == &window_.get_samples().front();
+        sample.append_links(survey->account->tile, survey->account->centre, links);
+        if (is_first) links.reserve(links.size() * regular_sample_count * 9 / 8);
+      });
+    }
+  }
+}
+
+void TileSurveyor::list_instants(Survey& survey) const {
   const TileAccount& account = *survey.account;
-  survey.regular_links = find_regular_links(window_, account.tile, account.centre);
   const auto add_instants = [&](auto& samples, const LinkLists& links) {
     for (std::size_t index = 0; index < samples.size(); ++index) {
       survey.instants.push_back(

@@ -9,6 +9,9 @@ namespace skylease::forecast {
 /// at a sample or at the centre of its group.
 inline constexpr std::size_t sparse_path_count = 4;
 
+/// This many tiles of one group are surveyed by one thread, which reads their frames once.
+inline constexpr std::size_t max_joint_survey_count = 8;
+
 /// A tile's links at every sample that applies to it. It is valid until the window's samples
 /// change.
 struct Survey {
@@ -64,7 +67,9 @@ class TileSurveyor {
   };
 
   void discard_outdated_instants();
-  void find_links(Survey& survey) const;
+  /// `surveys` are in one tile group.
+  void find_joint_links(std::span<Survey* const> surveys) const;
+  void list_instants(Survey& survey) const;
   void update_coverage(Survey& survey, Epoch epoch) const;
   void survey_minimums(Survey& survey, Epoch epoch, bool needs_own_search) const;
   std::size_t refresh_tight_instants(TileAccount& account, Epoch epoch) const;

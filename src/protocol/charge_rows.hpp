@@ -10,6 +10,9 @@ inline constexpr std::size_t max_charge_rows_per_call = 1000;
 /// A region's leader has at most this many unanswered calls.
 inline constexpr std::size_t max_charge_call_count = 6;
 
+/// Of an encoded `LedgerEntry`.
+inline constexpr std::size_t typical_ledger_row_bytes = 36;
+
 struct HoldVerdict {
   UserId user{};
   std::uint32_t call_number = 0;

@@ -26,10 +26,15 @@ void Applier::reset_state() {
   bytes_since_snapshot_ = 0;
 }
 
-// Waiting for as many bytes as the last snapshot had bounds the write amplification.
+// Waiting for as many bytes as the last snapshot had bounds the write amplification. A burst of
+// insertions leaves nothing to discard, and all members would rewrite their files at its peak.
 bool Applier::is_compaction_due() const {
-  return bytes_since_snapshot_ > std::max(member_.options.snapshot_threshold_bytes,
-                                          member_.storage.get_state().snapshot->data.size());
+  const std::size_t previous_bytes = member_.storage.get_state().snapshot->data.size();
+  if (bytes_since_snapshot_ <= std::max(member_.options.snapshot_threshold_bytes, previous_bytes))
+    return false;
+  const std::size_t next_bytes = member_.host.estimate_snapshot_bytes();
+  return next_bytes < large_snapshot_bytes ||
+         previous_bytes + bytes_since_snapshot_ >= 2 * next_bytes;
 }
 
 void Applier::compact_log(Index retention_index) {

@@ -29,6 +29,8 @@ class Host {
   /// Does a bounded part of the work of `save_snapshot`, and returns true if little remains. While
   /// a snapshot is due, it is called after each event; entries are applied between the calls.
   virtual bool prepare_snapshot() { return true; }
+  /// Returns about the size that a snapshot would have now, or less. Takes constant time.
+  virtual std::size_t estimate_snapshot_bytes() const { return 0; }
   /// Serialises the state that results from the entries applied so far.
   virtual std::string save_snapshot() = 0;
   /// Replaces all state. An empty `snapshot` is the initial state. Never called on a leader.
@@ -43,7 +45,8 @@ struct Options {
   bool first_start = false;
   /// Must differ between restarts, because it determines the incarnation.
   std::uint64_t random_seed = 0;
-  /// The log is compacted once it exceeds both this size and the size of the last snapshot.
+  /// The log is compacted once it exceeds both this size and the size of the last snapshot, unless
+  /// the new snapshot would be large and save less than half of the file.
   std::size_t snapshot_threshold_bytes = std::size_t{16} << 20;
   /// Nothing depends on the group's log yet, so a missing file counts as an old one. This creates a
   /// group without a first start, once all members run.

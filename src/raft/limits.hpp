@@ -51,6 +51,8 @@ inline constexpr std::size_t snapshot_chunk_bytes = max_entry_bytes;
 /// An upper bound on a message without its entries, chunk data and receipt bitmap.
 inline constexpr std::size_t message_overhead_bytes = 128;
 
+/// Encoding and syncing this much delays commits noticeably.
+inline constexpr std::size_t large_snapshot_bytes = std::size_t{4} << 20;
 /// Compaction keeps the entries that a follower needs unless it has been silent for this long.
 inline constexpr Duration retention_timeout = 2s;
 /// The most entries that compaction keeps for followers.

@@ -12,6 +12,13 @@ namespace {
 
 constexpr std::size_t rows_per_snapshot_step = 4096;
 
+/// The largest shard is twice the smallest, so that they do not all rehash in the same event.
+std::size_t get_shard_index(UserId user) {
+  constexpr std::size_t range = 4093;
+  const std::size_t value = to_index(user) % range;
+  return ChargeTable::shard_count * value * (4 * range - value) / (3 * range * range);
+}
+
 /// Concatenated messages parse as one.
 void append_changes(wire::ChargeChanges changes, std::string& snapshot) {
   wire::RegistrySnapshot part;
@@ -29,12 +36,12 @@ void ChargeTable::apply_changes(const wire::ChargeChanges& changes) {
   }
   charge_work(Work::ledger_entry, entries->size());
   for (const LedgerEntry& entry : *entries) {
-    Shard& shard = shards_[to_index(entry.user) % shard_count];
+    Shard& shard = shards_[get_shard_index(entry.user)];
     const ChargeKey key{to_id<RegionId>(changes.region()), entry.user};
     if (is_charge(entry)) {
-      shard.insert_or_assign(key, entry);
+      size_ += shard.insert_or_assign(key, entry).second;
     } else {
-      shard.erase(key);
+      size_ -= shard.erase(key);
     }
   }
   complete_term_ = std::max(complete_term_, changes.complete_term());

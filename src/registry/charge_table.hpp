@@ -20,6 +20,7 @@ class ChargeTable {
   /// Throws `std::runtime_error` if a row is invalid.
   void apply_changes(const wire::ChargeChanges& changes);
   const std::array<Shard, shard_count>& get_shards() const { return shards_; }
+  std::size_t size() const { return size_; }
   /// False if the table can lack a charge in `term`: after an upgrade, a `recover` or a `restore`.
   bool is_complete(Term term) const;
 
@@ -30,6 +31,7 @@ class ChargeTable {
 
  private:
   std::array<Shard, shard_count> shards_;
+  std::size_t size_ = 0;
   Term complete_term_ = 0;
   std::string partial_snapshot_;
   std::size_t encoded_shard_count_ = 0;

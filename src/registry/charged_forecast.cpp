@@ -1,5 +1,8 @@
 #include "registry/charged_forecast.hpp"
 
+#include <boost/sort/spreadsort/integer_sort.hpp>
+
+#include "core/prefetch.hpp"
 #include "core/work.hpp"
 
 namespace skylease::registry {
@@ -80,8 +83,23 @@ void ChargedForecast::store_charge(RegionId region, const LedgerEntry& entry,
   for (const RegionId source : list_sources(user)) update_load(*find_charge(source, user));
 }
 
-void ChargedForecast::inherit_charge(RegionId region, const LedgerEntry& entry) {
-  store_charge(region, entry);
+// In the order of tiles, a tile's account and its region's table stay in the processor's cache.
+void ChargedForecast::inherit_charges(std::span<const std::pair<RegionId, LedgerEntry>> charges) {
+  constexpr std::size_t prefetch_distance = 8;
+  std::vector<std::uint64_t> keys(charges.size());  // The tile, and then the index.
+  boost::unordered_flat_map<RegionId, std::size_t> counts;
+  for (std::size_t index = 0; index < charges.size(); ++index) {
+    keys[index] = std::uint64_t{to_index(charges[index].second.tile)} << 32 | index;
+    ++counts[charges[index].first];
+  }
+  for (const auto& [region, count] : counts) regions_[region].charges.reserve(count);
+  boost::sort::spreadsort::integer_sort(keys.begin(), keys.end());
+  for (std::size_t rank = 0; rank < keys.size(); ++rank) {
+    if (rank + prefetch_distance < keys.size())
+      prefetch_object(charges[static_cast<std::uint32_t>(keys[rank + prefetch_distance])]);
+    const auto& [region, entry] = charges[static_cast<std::uint32_t>(keys[rank])];
+    store_charge(region, entry);
+  }
 }
 
 void ChargedForecast::change_charge(RegionId region, const LedgerEntry& entry,

@@ -19,8 +19,8 @@ class ChargedForecast {
   ChargedForecast(const Network& network, const Tunables& tunables, const ForecastHorizon& horizon)
       : forecast_(network, tunables, horizon), cells_(network, horizon) {}
 
-  /// Adds a charge of the replicated table.
-  void inherit_charge(RegionId region, const LedgerEntry& entry);
+  /// Adds the charges of the replicated table.
+  void inherit_charges(std::span<const std::pair<RegionId, LedgerEntry>> charges);
   /// Applies what `region` states. A departure counts only if the user is charged already, or if
   /// `accepts_any_departure`.
   void apply_report(RegionId region, const LedgerEntry& entry, bool accepts_any_departure);

@@ -104,8 +104,7 @@ void HoldAuthority::run_batch(HoldBatch& batch) {
   CapacityForecast& forecast = charges_.get_forecast();
   while (!is_cancelled_ && !forecast.is_window_complete()) charges_.advance_epoch(epoch_);
   if (is_cancelled_) return;
-  for (const auto& [region, entry] : batch.inherited_charges)
-    charges_.inherit_charge(region, entry);
+  charges_.inherit_charges(std::exchange(batch.inherited_charges, {}));
   for (const RegionReport& report : batch.reports) apply_report(report);
   for (const RegionReport& report : batch.reports) {
     if (report.accepts_inquiries && batch.results[report.region].inquiries.empty())

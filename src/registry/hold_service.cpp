@@ -9,7 +9,7 @@ namespace {
 constexpr Duration max_open_call_duration = 300ms;
 /// With this many uncommitted operations, no task starts, and so the regions' calls wait.
 constexpr std::size_t max_uncommitted_operation_count = 4096;
-constexpr std::size_t inherited_charges_per_task = 65'536;
+constexpr std::size_t inherited_charges_per_step = 65'536;
 
 std::optional<RegionReport> decode_report(RegionId region, const wire::ChargeCall& call) {
   auto charges = decode_rows<LedgerEntry>(call.charges());
@@ -96,13 +96,14 @@ void HoldService::answer_open_call(Session& session) {
 }
 
 // No charge of this term is proposed meanwhile, so the table does not change.
-void HoldService::take_inherited_charges(HoldBatch& batch) {
-  while (inherited_shard_count_ < ChargeTable::shard_count &&
-         batch.inherited_charges.size() < inherited_charges_per_task) {
+void HoldService::copy_inherited_charges() {
+  if (inherited_shard_count_ == 0) inherited_charges_.reserve(environment_.charges.size());
+  const std::size_t previous_count = inherited_charges_.size();
+  while (is_copying() && inherited_charges_.size() < previous_count + inherited_charges_per_step) {
     for (const auto& [key, entry] : environment_.charges.get_shards()[inherited_shard_count_++])
-      batch.inherited_charges.emplace_back(key.first, entry);
+      inherited_charges_.emplace_back(key.first, entry);
   }
-  charge_work(Work::snapshot_entry, batch.inherited_charges.size());
+  charge_work(Work::snapshot_entry, inherited_charges_.size() - previous_count);
 }
 
 void HoldService::take_calls(HoldBatch& batch) {
@@ -119,8 +120,10 @@ void HoldService::take_calls(HoldBatch& batch) {
 void HoldService::start_task() {
   if (task_ || !epoch_offset_ || proposals_.size() >= max_uncommitted_operation_count) return;
   HoldBatch input{get_epoch(environment_.get_time()) + *epoch_offset_};
-  take_inherited_charges(input);
-  if (inherited_shard_count_ == ChargeTable::shard_count) take_calls(input);
+  if (!is_copying()) {
+    input.inherited_charges = std::exchange(inherited_charges_, {});
+    take_calls(input);
+  }
   const bool is_urgent =
       !input.inherited_charges.empty() || !input.reports.empty() || has_undecided_requests_;
   if (!is_urgent && input.epoch <= last_task_epoch_) return;
@@ -168,6 +171,7 @@ void HoldService::finish_task() {
 }
 
 void HoldService::handle_timer() {
+  copy_inherited_charges();
   finish_task();
   start_task();
   finish_task();

@@ -23,7 +23,9 @@ class HoldService {
   bool handle_call(const rpc::Ticket& ticket, const std::string& request);
   void handle_timer();
   /// True if `handle_timer` should be called within milliseconds.
-  bool is_busy() const { return has_undecided_requests_ || (task_ && task_->is_urgent); }
+  bool is_busy() const {
+    return is_copying() || has_undecided_requests_ || (task_ && task_->is_urgent);
+  }
 
   /// Returns where minimums will not fit, once this term has forecast that.
   const std::optional<std::vector<Shortfall>>& get_shortfalls() const { return shortfalls_; }
@@ -59,7 +61,8 @@ class HoldService {
 
   void end_session(Session& session);
   void answer_open_call(Session& session);
-  void take_inherited_charges(HoldBatch& batch);
+  bool is_copying() const { return inherited_shard_count_ < ChargeTable::shard_count; }
+  void copy_inherited_charges();
   void take_calls(HoldBatch& batch);
   void start_task();
   void finish_task();
@@ -70,6 +73,7 @@ class HoldService {
   std::shared_ptr<HoldAuthority> authority_;
   std::map<RegionId, Session> sessions_;
   std::size_t inherited_shard_count_ = 0;
+  std::vector<std::pair<RegionId, LedgerEntry>> inherited_charges_;  ///< Until a task takes them.
   /// Cluster time minus local time. Only the regions' leaders have confirmed clocks.
   std::optional<Epoch> epoch_offset_;
   std::optional<Task> task_;

@@ -41,6 +41,9 @@ class RegistryNode final : public Node, private raft::Host {
   bool prepare_snapshot() override {
     return charges_.continue_snapshot() && table_.continue_snapshot();
   }
+  std::size_t estimate_snapshot_bytes() const override {
+    return typical_ledger_row_bytes * charges_.size() + table_.get_rows().get_byte_count();
+  }
   std::string save_snapshot() override;
   void load_snapshot(std::string_view snapshot) override;
 

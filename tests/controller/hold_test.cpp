@@ -1,10 +1,32 @@
-// What a region does while the registry has no quorum.
+// What a region sends to the registry, and what it does while that has no quorum.
 #include "controller/scripted_cluster.hpp"
 
 namespace skylease::controller {
 namespace {
 
 constexpr std::uint32_t min_rate_bps = 256'000;
+
+using HoldTest = ScriptedClusterTest;
+
+TEST_F(HoldTest, BurstIsChargedWithOneRowPerAdmission) {
+  constexpr std::uint32_t user_count = 3000;
+  constexpr std::uint32_t rate_bps = 8000;
+  const NodeAddress registry{Role::registry, 0};
+  std::vector<AdmissionRequest> requests(user_count);
+  for (std::uint32_t user = 0; user < user_count; ++user)
+    requests[user] = make_request(user, 1, rate_bps);
+  send_requests(requests);
+  run_for(4s);
+  const double admitted_count = get_metric(find_leader(), "committed_minimums");
+  ASSERT_GT(admitted_count, 2000);
+  EXPECT_EQ(get_metric(registry, "charged_minimum_bps"), admitted_count * rate_bps);
+  // An entry has 25 to 30 rows.
+  EXPECT_LT(get_metric(registry, "last_log_index"), 1.5 * user_count / 30);
+
+  EXPECT_EQ(request_answer(make_release(0, 2)).kind, AnswerKind::released);
+  run_for(1s);
+  EXPECT_EQ(get_metric(registry, "charged_minimum_bps"), (admitted_count - 1) * rate_bps);
+}
 
 class RegistryOutageTest : public ScriptedClusterTest {
  protected:

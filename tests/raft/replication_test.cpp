@@ -131,6 +131,17 @@ TEST(SnapshotTest, BoundsTheFileAndLowersNeitherStateNorTerm) {
   EXPECT_EQ(group.get_member(2).get_applied_count(), 1001);
 }
 
+TEST(SnapshotTest, LargeSnapshotWaitsUntilItHalvesTheFile) {
+  TestGroup group({.member_count = 1, .snapshot_threshold_bytes = 2000, .entry_bytes = 1000});
+  TestMember& member = group.get_member(0);
+  member.estimated_snapshot_bytes = 5'000'000;
+  for (int batch = 0; batch < 9; ++batch) ASSERT_TRUE(group.commit_entries(1000));
+  EXPECT_GT(member.disk[log_file_name].size(), 9'000'000);
+  ASSERT_TRUE(group.commit_entries(1000));
+  group.run_for(100ms);
+  EXPECT_LT(member.disk[log_file_name].size(), 1'000'000);
+}
+
 TEST(SnapshotTest, TwentyMegabytesInstallUnderLoadAtBoundedRate) {
   TestGroup group({.member_count = 3,
                    .snapshot_bytes = 20'000'000,

@@ -54,6 +54,7 @@ class TestMember : private Host {
   Duration sync_delay = default_sync_delay;
   bool disk_full = false;
   bool may_discard_log = false;  ///< Once.
+  std::size_t estimated_snapshot_bytes = 0;
   std::size_t write_count = 0;
   std::size_t snapshot_load_count = 0;
 
@@ -83,6 +84,7 @@ class TestMember : private Host {
   void send_to_member(std::size_t member_index, std::string_view payload) override;
   void submit_write(DiskWrite write) override;
   void apply_entry(std::string_view entry) override;
+  std::size_t estimate_snapshot_bytes() const override { return estimated_snapshot_bytes; }
   std::string save_snapshot() override;
   void load_snapshot(std::string_view snapshot) override;
 
