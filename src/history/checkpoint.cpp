@@ -8,6 +8,7 @@
 #include "history/file_io.hpp"
 #include "history/history_reader.hpp"
 #include "history/history_writer.hpp"
+#include "history/packed_records.hpp"
 
 namespace skylease::history {
 namespace {
@@ -70,6 +71,11 @@ std::optional<SegmentCheckpoint> read_checkpoint(const OutputDirectory& segment)
   for (RecordFile& file : checkpoint.files) {
     const bool is_host = file.node.role == Role::terminal_host;
     host_count += is_host;
+    // A running cluster can complete the segment, and pack the file, before it is read.
+    if (is_packable(file)) {
+      file.contents = read_file(file.path);
+      file.is_loaded = true;
+    }
     // A host that outlived the crash of another one has closed its file.
     if (is_host && !is_readable(file))
       summary.end = std::min(summary.end, attach_host_checkpoint(file));

@@ -21,7 +21,7 @@ HistoryReader::HistoryReader(const RecordFile& file)
   const auto get_checkpoint = [&](bool is_last) {
     return is_last && file.checkpoint ? &*file.checkpoint : nullptr;
   };
-  append_file({file.path, file.contents}, get_checkpoint(paths.empty()),
+  append_file({file.is_loaded ? "" : file.path, file.contents}, get_checkpoint(paths.empty()),
               file.node.role == Role::terminal_host);
   for (const std::filesystem::path& path : paths)
     append_continuation(path, get_checkpoint(&path == &paths.back()));

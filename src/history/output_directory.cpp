@@ -11,6 +11,7 @@
 #include "core/host_instances.hpp"
 #include "history/file_error.hpp"
 #include "history/file_io.hpp"
+#include "history/packed_records.hpp"
 #include "history/segments.hpp"
 
 namespace skylease {
@@ -182,11 +183,25 @@ std::vector<RecordFile> OutputDirectory::list_record_files() const {
   std::error_code error;
   std::vector<RecordFile> files;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
-    if (entry.path().extension() != record_extension) continue;
+    if (entry.path().extension() != record_extension ||
+        entry.path().filename() == history::pack_name) {
+      continue;
+    }
     files.push_back(parse_record_file_name(entry.path()));
   }
   if (error)
     throw InputError(fmt::format("cannot list {}: {}", directory.string(), error.message()));
+  // The pack is written before its files are removed, so this order misses none.
+  if (fs::exists(directory / history::pack_name, error)) {
+    auto packed = history::read_pack(directory / history::pack_name);
+    std::erase_if(files,
+                  [&](const RecordFile& file) { return packed.contains(file.path.filename()); });
+    for (auto& [name, contents] : packed) {
+      RecordFile& file = files.emplace_back(parse_record_file_name(directory / name));
+      file.contents = std::move(contents);
+      file.is_loaded = true;
+    }
+  }
   std::ranges::sort(files, {},
                     [](const RecordFile& file) { return std::tie(file.node, file.incarnation); });
   return files;

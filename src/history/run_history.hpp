@@ -12,7 +12,8 @@
 
 namespace skylease {
 
-/// The output of one `HistoryWriter`: the file `path` or, if `path` is empty, `contents`.
+/// The output of one `HistoryWriter`: the file `path`, or `contents` if `path` is empty or
+/// `is_loaded` is set.
 struct RecordFile {
   /// Ends a file that its writer did not close.
   struct Checkpoint {
@@ -27,6 +28,7 @@ struct RecordFile {
   /// The files that the writer continued in after `path`, in order.
   std::vector<std::filesystem::path> continuation_paths;
   std::optional<Checkpoint> checkpoint;  ///< Applies to the last of the paths.
+  bool is_loaded = false;
 };
 
 /// Everything that was recorded in one run. Every terminal host has exactly one closed file; any

@@ -3,9 +3,11 @@
 #include <gmock/gmock.h>
 
 #include "core/errors.hpp"
+#include "core/random.hpp"
 #include "history/file_io.hpp"
 #include "history/history_reader.hpp"
 #include "history/history_writer.hpp"
+#include "history/packed_records.hpp"
 #include "history/recording_gaps.hpp"
 #include "runtime/directories/cluster_directory.hpp"
 #include "runtime/service/retention.hpp"
@@ -69,6 +71,46 @@ TEST(SegmentsTest, JoinedFilesKeepOnlyTheOuterOpeningAndClosingRows) {
     times.push_back(row.time);
   });
   EXPECT_THAT(times, ElementsAre(0s, 1s, 11s, 21s, 22s));
+}
+
+TEST(SegmentsTest, PackHoldsOnlyClosedSmallFilesAndListsTheSameRows) {
+  const TemporaryDirectory parent;
+  const OutputDirectory segment(parent.get_path() / "segment");
+  segment.create("scenario");
+  const auto get_path = [&](Role role, std::uint32_t index) {
+    return segment.get_history_path({role, index}, 0);
+  };
+  const auto write_rows = [](HistoryWriter&& writer, std::uint64_t row_count) {
+    for (std::uint64_t row = 0; row < row_count; ++row)
+      writer.add_record(DemandRecord{Time(mix_bits(row) >> 8)});
+    writer.close();
+  };
+  write_rows(HistoryWriter(get_path(Role::access_node, 0)), 3);
+  write_rows(HistoryWriter(get_path(Role::access_node, 1)), 20'000);
+  write_rows(HistoryWriter(get_path(Role::terminal_host, 0)), 5);
+  history::write_file(get_path(Role::access_node, 2), history::encode_file_header());
+  const auto count_rows = [&] {
+    std::vector<int> row_counts;
+    for (const RecordFile& file : segment.list_record_files()) {
+      int& row_count = row_counts.emplace_back();
+      HistoryReader(file).visit_rows<DemandRecord>([&](const DemandRecord&) { ++row_count; });
+    }
+    return row_counts;
+  };
+  const std::string packed_contents = history::read_file(get_path(Role::access_node, 0));
+
+  history::pack_record_files(segment);
+  const std::filesystem::path pack_path = segment.get_root() / "history" / history::pack_name;
+  EXPECT_THAT(history::read_pack(pack_path),
+              ElementsAre(FieldsAre("access-node-0.0.records", packed_contents)));
+  EXPECT_FALSE(std::filesystem::exists(get_path(Role::access_node, 0)));
+  EXPECT_THAT(count_rows(), ElementsAre(3, 20'000, 0, 5));
+
+  // A crash can precede the removal of a packed file.
+  history::write_file(get_path(Role::access_node, 0), packed_contents);
+  EXPECT_THAT(count_rows(), ElementsAre(3, 20'000, 0, 5));
+  std::filesystem::resize_file(pack_path, 30);
+  EXPECT_THROW(count_rows(), InputError);
 }
 
 TEST(SegmentsTest, WindowsEndAtARestartAMissingSegmentAndTenMinutes) {

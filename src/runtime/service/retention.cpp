@@ -3,6 +3,7 @@
 #include <fstream>
 #include <functional>
 
+#include "history/packed_records.hpp"
 #include "history/segments.hpp"
 
 namespace skylease::runtime {
@@ -10,7 +11,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Most record files have a few bytes, but each occupies a block.
+/// Each file occupies whole blocks.
 std::uint64_t measure_directory(const fs::path& path) {
   constexpr std::uint64_t block_bytes = 4096;
   std::uint64_t block_count = 0;
@@ -88,6 +89,7 @@ void SegmentStore::complete_segment(std::uint64_t number, RunSummary summary) {
   summary.session = session_;
   try {
     fs::copy_file(root_.get_scenario_path(), segment.get_scenario_path());
+    history::pack_record_files(segment);
     summary.history_bytes = measure_directory(segment.get_root());
     segment.write_summary(summary);
   } catch (const std::runtime_error&) {
