@@ -55,10 +55,13 @@ void ChangeSender::start_call(Time now) {
       users.push_back(change.user());
   }
   call.live_states = {network_, hosts_, users};
-  registry_.start_call(request.SerializeAsString(),
-                       [this, number = call_count_](const auto& reply) {
-                         handle_reply(number, rpc::parse_reply<HostAnswer>(reply));
-                       });
+  // An error leaves no outcome under its idempotency key, so a second execution could succeed.
+  registry_.start_call(
+      request.SerializeAsString(),
+      [this, number = call_count_](const auto& reply) {
+        handle_reply(number, rpc::parse_reply<HostAnswer>(reply));
+      },
+      rpc::Execution::at_most_once);
 }
 
 void ChangeSender::handle_reply(std::uint64_t call_number, std::optional<HostAnswer> answer) {

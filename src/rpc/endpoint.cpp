@@ -11,6 +11,8 @@ using Datagram = wire::RpcDatagram;
 constexpr Duration call_retention = 1500ms;
 /// A poll that arrives this soon after a reply has probably crossed it.
 constexpr Duration min_reply_repeat_delay = 150ms;
+/// Execution identifiers that differ by more belong to different incarnations of the callee.
+constexpr std::uint64_t max_execution_id_distance = std::uint64_t{1} << 32;
 
 Datagram make_header(Datagram::Kind kind, std::uint64_t call_id) {
   Datagram header;
@@ -25,11 +27,13 @@ Endpoint::Endpoint(NodeContext& context, NodeAddress address, RequestHandler req
     : context_(context), address_(address), request_handler_(std::move(request_handler)) {}
 
 std::uint64_t Endpoint::start_call(NodeAddress callee, std::string request, ReplyHandler handler,
-                                   Duration silence_timeout) {
+                                   Duration silence_timeout, Execution execution) {
   const std::uint64_t call_id = ++next_id_;
   const Time now = get_time();
-  OutgoingCall& call = outgoing_calls_[call_id] = {callee, std::move(request), std::move(handler),
-                                                   silence_timeout, now};
+  OutgoingCall& call = outgoing_calls_[call_id] = {
+      callee, std::move(request), std::move(handler), silence_timeout, std::nullopt, now};
+  if (execution == Execution::at_most_once)
+    call.preceding_execution_id = latest_execution_ids_.at(callee);
   transmit_request(call_id, call);
   next_poll_time_ = std::min(next_poll_time_, now + poll_interval);
   return call_id;
@@ -45,8 +49,9 @@ void Endpoint::send_status(NodeAddress peer, std::uint64_t call_id, Datagram::Ki
 void Endpoint::transmit_request(std::uint64_t call_id, OutgoingCall& call,
                                 const FragmentIndexes& indexes) {
   call.last_transmission = get_time();
-  send_fragments(context_, {address_, call.callee}, make_header(Datagram::REQUEST, call_id),
-                 call.request, indexes);
+  Datagram header = make_header(Datagram::REQUEST, call_id);
+  if (call.preceding_execution_id) header.set_preceding_execution_id(*call.preceding_execution_id);
+  send_fragments(context_, {address_, call.callee}, std::move(header), call.request, indexes);
 }
 
 void Endpoint::transmit_reply(const Ticket& ticket, IncomingCall& call,
@@ -100,9 +105,41 @@ bool Endpoint::handle_request_fragment(const Ticket& ticket, const Datagram& dat
   if (!call.request.add_fragment(datagram)) return false;
   if (!call.request.is_complete()) return true;
   call.state = IncomingCall::State::executing;
+  if (datagram.has_preceding_execution_id()) {
+    if (may_have_executed(ticket.caller, datagram.preceding_execution_id())) {
+      reject_call(ticket);
+      return true;
+    }
+    call.execution = Execution::at_most_once;
+  }
   call.execution_id = ++next_id_;
   request_handler_(ticket, call.request.take_message());
   return true;
+}
+
+bool Endpoint::may_have_executed(NodeAddress caller, std::uint64_t preceding_execution_id) const {
+  const auto expired = expired_execution_ids_.find(caller);
+  return preceding_execution_id > next_id_ ||
+         preceding_execution_id <
+             (expired == expired_execution_ids_.end() ? initial_id_ : expired->second);
+}
+
+void Endpoint::observe_execution(NodeAddress callee, std::uint64_t execution_id) {
+  std::uint64_t& latest_id = latest_execution_ids_[callee];
+  if (execution_id > latest_id || latest_id - execution_id > max_execution_id_distance)
+    latest_id = execution_id;
+}
+
+void Endpoint::expire_incoming_calls(Time input_time) {
+  std::erase_if(incoming_calls_, [&](const auto& entry) {
+    const auto& [ticket, call] = entry;
+    if (input_time < call.last_contact + call_retention) return false;
+    if (call.execution == Execution::at_most_once) {
+      std::uint64_t& expired_id = expired_execution_ids_[ticket.caller];
+      expired_id = std::max(expired_id, call.execution_id);
+    }
+    return true;
+  });
 }
 
 void Endpoint::handle_poll(const Ticket& ticket, const FragmentIndexes& missing_indexes) {
@@ -129,6 +166,7 @@ bool Endpoint::handle_response(NodeAddress source, const Datagram& datagram) {
   call.last_contact = get_time();
   switch (datagram.kind()) {
     case Datagram::REPLY:
+      observe_execution(source, datagram.execution_id());
       if (std::exchange(call.execution_id, datagram.execution_id()) != datagram.execution_id())
         call.reply = {};
       if (!call.reply.add_fragment(datagram)) return false;
@@ -158,9 +196,7 @@ void Endpoint::handle_timer() {
   // Timeouts exclude the time for which datagrams have waited in the socket.
   const Time input_time = now - context_.get_input_delay();
   if (now >= next_expiry_time_) {
-    std::erase_if(incoming_calls_, [&](const auto& entry) {
-      return input_time >= entry.second.last_contact + call_retention;
-    });
+    expire_incoming_calls(input_time);
     next_expiry_time_ = incoming_calls_.empty() ? infinite_time : now + call_retention / 2;
   }
   if (now < next_poll_time_) return;

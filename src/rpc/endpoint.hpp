@@ -22,8 +22,15 @@ struct Ticket {
   auto operator<=>(const Ticket&) const = default;
 };
 
-/// Makes and answers calls over datagrams that can be lost, repeated or reordered. A call is
-/// executed once, unless its callee restarts or a datagram is seconds late.
+enum class Execution : std::uint8_t {
+  /// The call is executed again if its callee restarts or a datagram is seconds late.
+  repeatable,
+  /// The callee rejects a request that it can have executed and forgotten. This requires an earlier
+  /// reply from the callee.
+  at_most_once,
+};
+
+/// Makes and answers calls over datagrams that can be lost, repeated or reordered.
 class Endpoint {
  public:
   /// Must lead to one call of `send_reply` or `reject_call`, at any time.
@@ -37,7 +44,8 @@ class Endpoint {
   Time get_time() const { return context_.get_time(); }
   /// Never calls `handler` itself. `request` has at most `max_message_bytes`, like a reply.
   std::uint64_t start_call(NodeAddress callee, std::string request, ReplyHandler handler,
-                           Duration silence_timeout = default_silence_timeout);
+                           Duration silence_timeout = default_silence_timeout,
+                           Execution execution = Execution::repeatable);
   void cancel_call(std::uint64_t call_id) { outgoing_calls_.erase(call_id); }
   /// These do nothing if the call was answered, or its caller has given up.
   void send_reply(const Ticket& ticket, std::string reply);
@@ -55,6 +63,7 @@ class Endpoint {
     std::string request;
     ReplyHandler handler;
     Duration silence_timeout{};
+    std::optional<std::uint64_t> preceding_execution_id;
     Time last_contact{};
     Time last_transmission{};
     std::uint64_t execution_id = 0;
@@ -65,6 +74,7 @@ class Endpoint {
     enum class State : std::uint8_t { receiving, executing, answered, rejected };
 
     State state = State::receiving;
+    Execution execution = Execution::repeatable;
     Time last_contact{};
     Time reply_time{};
     std::uint64_t execution_id = 0;
@@ -79,6 +89,10 @@ class Endpoint {
   void transmit_reply(const Ticket& ticket, IncomingCall& call,
                       const FragmentIndexes& indexes = {});
   bool handle_request_fragment(const Ticket& ticket, const wire::RpcDatagram& datagram);
+  /// False if the call is certain to have had no execution since `preceding_execution_id`.
+  bool may_have_executed(NodeAddress caller, std::uint64_t preceding_execution_id) const;
+  void observe_execution(NodeAddress callee, std::uint64_t execution_id);
+  void expire_incoming_calls(Time input_time);
   void handle_poll(const Ticket& ticket, const FragmentIndexes& missing_indexes);
   bool handle_response(NodeAddress source, const wire::RpcDatagram& datagram);
   void finish_call(std::uint64_t call_id, const std::optional<std::string>& reply);
@@ -88,7 +102,11 @@ class Endpoint {
   RequestHandler request_handler_;
   std::map<std::uint64_t, OutgoingCall> outgoing_calls_;
   std::map<Ticket, IncomingCall> incoming_calls_;
-  std::uint64_t next_id_ = context_.draw_random() >> 1;
+  const std::uint64_t initial_id_ = context_.draw_random() >> 1;
+  std::uint64_t next_id_ = initial_id_;
+  std::map<NodeAddress, std::uint64_t> latest_execution_ids_;  ///< By callee.
+  /// By caller: the latest execution among its expired calls with `Execution::at_most_once`.
+  std::map<NodeAddress, std::uint64_t> expired_execution_ids_;
   Time next_poll_time_ = infinite_time;
   Time next_expiry_time_ = infinite_time;
 };

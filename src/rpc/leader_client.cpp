@@ -23,12 +23,13 @@ Duration LeaderClient::get_outage_duration() const {
   return leader_ ? Duration::zero() : endpoint_.get_time() - outage_start_;
 }
 
-void LeaderClient::start_call(std::string request, Endpoint::ReplyHandler handler) {
-  call_member(leader_.value(), std::move(request), std::move(handler));
+void LeaderClient::start_call(std::string request, Endpoint::ReplyHandler handler,
+                              Execution execution) {
+  call_member(leader_.value(), std::move(request), std::move(handler), execution);
 }
 
 void LeaderClient::call_member(NodeAddress member, std::string request,
-                               Endpoint::ReplyHandler handler) {
+                               Endpoint::ReplyHandler handler, Execution execution) {
   const auto call_id = std::make_shared<std::uint64_t>();
   const auto handle_reply = [this, call_id, member, handler = std::move(handler)](
                                 const std::optional<std::string>& reply) {
@@ -43,7 +44,8 @@ void LeaderClient::call_member(NodeAddress member, std::string request,
     }
     if (handler) handler(reply);
   };
-  *call_id = endpoint_.start_call(member, std::move(request), handle_reply);
+  *call_id = endpoint_.start_call(member, std::move(request), handle_reply, default_silence_timeout,
+                                  execution);
   call_ids_.insert(*call_id);
 }
 
@@ -54,7 +56,7 @@ void LeaderClient::handle_timer() {
                                     : std::clamp(get_outage_duration() / outage_to_interval_ratio,
                                                  min_search_interval, max_search_interval));
   for (const NodeAddress member : leader_ ? std::vector{*leader_} : list_members_())
-    call_member(member, {}, {});
+    call_member(member, {}, {}, Execution::repeatable);
 }
 
 }  // namespace skylease::rpc

@@ -23,12 +23,14 @@ class LeaderClient {
   /// Returns for how long no leader has been known.
   Duration get_outage_duration() const;
   /// Requires `has_leader()`. A failure starts the search for another leader.
-  void start_call(std::string request, Endpoint::ReplyHandler handler);
+  void start_call(std::string request, Endpoint::ReplyHandler handler,
+                  Execution execution = Execution::repeatable);
   void handle_timer();
   Time get_next_timer() const { return next_probe_time_; }
 
  private:
-  void call_member(NodeAddress member, std::string request, Endpoint::ReplyHandler handler);
+  void call_member(NodeAddress member, std::string request, Endpoint::ReplyHandler handler,
+                   Execution execution);
 
   Endpoint& endpoint_;
   MemberLister list_members_;

@@ -22,9 +22,10 @@ class EndpointTest : public testing::Test {
                    });
   }
 
-  void start_call(const std::string& request) {
-    caller.start_call(callee_address, request,
-                      [this](const auto& reply) { replies.push_back(reply); });
+  void start_call(const std::string& request, Execution execution = Execution::repeatable) {
+    caller.start_call(
+        callee_address, request, [this](const auto& reply) { replies.push_back(reply); },
+        default_silence_timeout, execution);
   }
 
   /// Delivers each datagram up to twice, after 10 ms and in reverse order.
@@ -40,6 +41,16 @@ class EndpointTest : public testing::Test {
       caller.handle_timer();
       callee->handle_timer();
     }
+  }
+
+  /// Returns the datagram of the request.
+  SentMessage complete_call(const std::string& request, Execution execution) {
+    start_call(request, execution);
+    const SentMessage datagram = context.messages.back();
+    run_for(20ms);
+    callee->send_reply(tickets.back(), "reply");
+    run_for(20ms);
+    return datagram;
   }
 
   static std::string make_text(std::size_t byte_count, char first) {
@@ -92,6 +103,34 @@ TEST_F(EndpointTest, RepliesOfTwoExecutionsAreNotMixed) {
   callee->send_reply(tickets.back(), make_text(3 * fragment_bytes, 'A'));
   run_for(400ms);
   EXPECT_EQ(replies, std::vector{std::optional(make_text(3 * fragment_bytes, 'A'))});
+}
+
+TEST_F(EndpointTest, LateDuplicateOfAnAtMostOnceCallIsNotExecuted) {
+  complete_call("probe", Execution::repeatable);
+  const SentMessage duplicate = complete_call("first", Execution::at_most_once);
+  run_for(5s);
+  context.messages.push_back(duplicate);
+  run_for(5s);
+  complete_call("second", Execution::at_most_once);
+  for (int count = 0; count < 8; ++count) {
+    start_callee();
+    context.messages.push_back(duplicate);
+    run_for(20ms);
+  }
+  EXPECT_EQ(requests, (std::vector<std::string>{"probe", "first", "second"}));
+}
+
+TEST_F(EndpointTest, AtMostOnceCallNeedsAReplyOfTheCurrentIncarnation) {
+  complete_call("probe", Execution::repeatable);
+  for (int count = 0; count < 8; ++count) {
+    start_callee();
+    replies.clear();
+    start_call("rejected", Execution::at_most_once);
+    run_for(40ms);
+    complete_call("probe", Execution::repeatable);
+    complete_call("executed", Execution::at_most_once);
+    EXPECT_EQ(replies, (std::vector<std::optional<std::string>>{std::nullopt, "reply", "reply"}));
+  }
 }
 
 }  // namespace
