@@ -214,11 +214,39 @@ class Allocator {
     return may_move && (has_margin(*nearest) || !has_margin(backup)) ? *nearest : backup;
   }
 
+  int get_minimum_units(const Candidate& candidate) const {
+    return get_units(user_.terms.min_rate_bps, choose_minimum_cqi(candidate));
+  }
+
+  /// True if the access node of `standby` would reserve the headroom for a floor on `node`.
+  bool has_headroom(const Candidate& standby, AccessNodeId node) const {
+    return standby.node != node && standby.is_available() &&
+           standby.load->get_headroom_units(node, get_minimum_units(standby)) <=
+               standby.free_floor_units;
+  }
+
+  /// True if access nodes would reserve both a floor on `candidate` and its headroom.
+  bool can_reserve_floor(const Candidate& candidate) const {
+    return get_minimum_units(candidate) + candidate.load->get_headroom_units() <=
+               candidate.free_floor_units &&
+           std::ranges::any_of(candidates_, [&](const Candidate& standby) {
+             return has_headroom(standby, candidate.node);
+           });
+  }
+
   bool place_minimum() {
-    const Candidate* best = find_best([&](const Candidate& candidate) {
+    const auto get_score = [&](const Candidate& candidate) {
       return can_place_minimum(candidate) ? candidate.score : 0;
-    });
+    };
+    const Candidate* best = find_best(get_score);
     if (!best) return false;
+    // A request is refused after a few rejections, so none may be spent on a full beam.
+    if (tentative_ && !can_reserve_floor(*best)) {
+      const Candidate* other = find_best([&](const Candidate& candidate) {
+        return can_reserve_floor(candidate) ? get_score(candidate) : 0;
+      });
+      if (other) best = other;
+    }
     if (best->cell_role == CellRole::backup) best = &prefer_nearest_cell(*best);
     result_.uses_backup_cell = best->cell_role == CellRole::backup;
     const Cqi cqi = choose_minimum_cqi(*best);
@@ -321,7 +349,8 @@ class Allocator {
     float rank = 1 + weight / (weight + static_cast<float>(variate));
     // Each condition outweighs all that follow it.
     const PlannedLink* link = candidate.link;
-    if (!candidate.avoided) rank += 128;
+    if (!candidate.avoided) rank += 256;
+    if (reserves && tentative_ && has_headroom(candidate, result_.links.front().node)) rank += 128;
     if (candidate.visible_epochs > max_handover_lead_epochs) rank += 64;
     if (reserves && candidate.is_durable()) rank += 32;
     if (reserves && (link ? fits_minimum(candidate) : fits_minimum_with_margin(candidate)))

@@ -280,6 +280,7 @@ CellRole CandidateFinder::Search::get_cell_role(AccessNodeId node, const Vec3& p
   candidate.avoided |= user_.avoids_node(candidate.node, epoch_);
 
   const BeamLoad& beam = node.get_beam(candidate.beam);
+  candidate.load = &beam;
   candidate.share_units = beam.water.get_newcomer_share();
   candidate.free_floor_units = beam.get_free_floor_units();
   candidate.idle_units = beam.water.get_idle_units();

@@ -46,6 +46,7 @@ struct Candidate {
   int visible_epochs = 0;
   /// The user's present link to the access node, on any beam.
   const PlannedLink* link = nullptr;
+  const BeamLoad* load = nullptr;
   float score = 0;
 
   bool is_available() const { return responsive && !avoided; }

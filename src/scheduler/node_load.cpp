@@ -5,6 +5,19 @@
 
 namespace skylease::scheduler {
 
+int BeamLoad::get_headroom_units(AccessNodeId node, int added_units) const {
+  int max_units = added_units;
+  for (const auto& [other, unit_count] : headroom_by_protected_node)
+    max_units = std::max(max_units, unit_count + (other == node ? added_units : 0));
+  return max_units;
+}
+
+void NodeLoad::count_headroom(const Lease& lease, int sign) {
+  auto& headroom = beams_[lease.beam].headroom_by_protected_node;
+  const auto entry = headroom.try_emplace(lease.protected_node).first;
+  if ((entry->second += sign * lease.reserve_units) == 0) headroom.erase(entry);
+}
+
 void NodeLoad::connect(int beam_count) {
   status = NodeStatus::responsive;
   beams_.resize(beam_count);

@@ -1,6 +1,7 @@
 // The planner's copy of one access node: the load of its beams, and the changes not yet sent.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <limits>
 #include <optional>
 #include <span>
@@ -39,12 +40,16 @@ struct BeamLoad {
   int get_free_floor_units() const {
     return units_per_beam - foreign.floor_units - static_cast<int>(water.get_floor_units());
   }
+  /// Returns the units that the worst failure of one access node moves to this beam, with
+  /// `added_units` more for that of `node`.
+  int get_headroom_units(AccessNodeId node = {}, int added_units = 0) const;
 
   ForeignLoad foreign;
   int copy_units = 0;  ///< What the shared protection copies would take of the idle units.
   std::uint16_t planned_level_units = 0;  ///< As last sent. 0: not sent yet.
   WaterLevel water;
   std::vector<SplitLease> splits;  ///< These leases also count in `water`.
+  boost::container::flat_map<AccessNodeId, int> headroom_by_protected_node;
 };
 
 class NodeLoad {
@@ -115,10 +120,13 @@ class NodeLoad {
     std::erase_if(beams_[beam].splits, [&](const SplitLease& split) { return split.user == user; });
   }
 
+  void count_headroom(const Lease& lease, int sign);
+
   void count_lease(const Lease& lease, int sign) {
     if (lease.cap_units > 0)
       beams_[lease.beam].water.change_lease(lease.floor_units, lease.cap_units, lease.weight, sign);
     if (lease.protection) beams_[lease.beam].copy_units += sign * lease.reserve_units;
+    if (lease.reserve_units > 0) count_headroom(lease, sign);
     lease_count_ += sign;
     if (lease.floor_units > 0 && !lease.protection) minimum_count_ += sign;
   }

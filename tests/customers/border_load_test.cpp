@@ -271,8 +271,7 @@ area = {{ lat_deg = 0, lon_deg = 70, radius_km = 50 }})",
   return cluster.measure_headroom(distant_area);
 }
 
-/// An expected failure, which known_issues/test_stored_failures.py runs.
-TEST(BorderLoad, DISABLED_NewLeaderChargesTheRainOverSilentUsers) {
+TEST(BorderLoad, NewLeaderChargesTheRainOverSilentUsers) {
   // The rain begins before or after the admissions.
   for (const int start_s : {0, 5}) {
     EXPECT_NEAR(measure_headroom_in_rain(start_s, true), measure_headroom_in_rain(start_s, false),

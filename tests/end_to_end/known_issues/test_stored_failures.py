@@ -40,8 +40,3 @@ def assert_disabled_tests_pass(program, directory, test_filter):
 @mark_known_issue("in and after a CPU shortage, single links last until their satellite sets")
 def test_cpu_shortage_loses_no_link(program):
     assert_disabled_tests_pass(program, "controller", "CpuShortageTest.DISABLED_NoLinkIsLost/*")
-
-
-@mark_known_issue("in rain over silent users, a failover changes the headroom by a few minimums")
-def test_failover_in_rain_keeps_the_headroom(program):
-    assert_disabled_tests_pass(program, "customers", "BorderLoad.DISABLED_NewLeaderCharges*")
