@@ -105,17 +105,6 @@ class RunAnalysis {
     });
   }
 
-  /// Applies the checks that bind every instance of a host, whether or not it has the duty.
-  void check_tenures(const UserTimeline& user, Visibility& visibility,
-                     std::span<const TenureRecords> tenures, ViolationLog& violations) const {
-    if (tenures.size() == 1) return check_grants(user, control_plane_.terms, violations);
-    for (const TenureRecords& tenure : tenures) {
-      check_grants(UserTimeline(context_, visibility, user.id, tenure.records),
-                   control_plane_.terms, violations);
-    }
-    check_takeovers(context_, tenures, violations);
-  }
-
   void analyze_users(const HostHistory& host, UserSpan users) {
     HostCursor cursor(host);
     const auto sorted_users = sort_by_tile(context_, users);
@@ -133,7 +122,8 @@ class RunAnalysis {
     for (const auto& [tile, id] : sorted_users) {
       const UserTimeline user(context_, visibility, id, cursor.read_user_records(id));
       const std::vector<LinkDrop> drops = find_link_drops(user);
-      check_tenures(user, visibility, cursor.get_tenure_records(), violations);
+      check_grants(user, visibility, cursor.get_tenure_records(), control_plane_.terms, violations);
+      check_takeovers(context_, cursor.get_tenure_records(), violations);
       check_deadlines(user, drops, violations);
       check_leases(user, violations);
       check_ranks(user, violations);

@@ -42,15 +42,16 @@ RunContext::RunContext(const Scenario& scenario, const Network& network, const W
     operating_times.push_back(gateway_reach.get_operating_times(to_id<AccessNodeId>(index)));
     operating_epochs.push_back(get_contained_epochs(operating_times.back()));
   }
-  const QuorumHistory registry_quorum = replay_quorum(
-      network, history.summary, connectivity, network.get_registry_layout(), {}, Role::registry);
+  const QuorumHistory registry_quorum =
+      replay_quorum(network, history.summary, connectivity, network.get_registry_layout(),
+                    read_registry_leaders(history, network), Role::registry);
   for (const Region& region : network.regions) {
     const auto id = to_id<RegionId>(controller_paths.size());
-    const std::set<Time> term_starts = find_term_starts(history, id);
+    const LeaderHistory leaders = read_region_leaders(history, network, id);
     const QuorumHistory quorum =
-        replay_quorum(network, history.summary, connectivity, region, term_starts);
+        replay_quorum(network, history.summary, connectivity, region, leaders);
     no_quorum_times.push_back(quorum.excused_times -
-                              find_slow_quorum_times(network, history, region, term_starts));
+                              find_slow_quorum_times(network, history, region, leaders));
     if (region.parent) {
       const Time split_time = get_epoch_start(std::min(region.first_epoch, epochs.end + 1));
       no_quorum_times.back() = no_quorum_times.back() - TimeSpan{Time(0), split_time};

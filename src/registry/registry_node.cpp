@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t max_example_count = 10;
 constexpr Duration maintenance_interval = 100ms;
+constexpr Duration leadership_record_interval = 1s;
 
 }  // namespace
 
@@ -68,6 +69,7 @@ void RegistryNode::handle_timer() {
     replacer_.request_replacements(get_epoch(now), is_group_unused_, now);
     if (is_draining_ && replica_.is_ready()) replica_.resign_leadership(now);
     finish_event();
+    record_leadership(now);
   }
   if (context_.get_time() >= replica_.get_next_timer()) {
     replica_.handle_timer(context_.get_time());
@@ -76,6 +78,13 @@ void RegistryNode::handle_timer() {
   endpoint_.handle_timer();
   if (leadership_ && context_.get_time() >= leadership_->get_next_timer())
     leadership_->handle_timer();
+}
+
+// The rows repeat, so that each segment of the history shows its leader.
+void RegistryNode::record_leadership(Time now) {
+  if (!leadership_ || now < next_record_time_) return;
+  next_record_time_ = now + leadership_record_interval;
+  context_.get_history().add_assignment({context_.get_record_time(), replica_.get_term()});
 }
 
 Time RegistryNode::get_next_timer() const {

@@ -54,6 +54,7 @@ class RegistryNode final : public Node, private raft::Host {
   void handle_call(const rpc::Ticket& ticket, const std::string& request);
   void end_outdated_leadership();
   void finish_event();
+  void record_leadership(Time now);
 
   const Network& network_;
   NodeContext& context_;
@@ -68,6 +69,7 @@ class RegistryNode final : public Node, private raft::Host {
   raft::Replica replica_;
   MemberReplacer replacer_{network_, RegionId{}, address_, replica_};
   Time next_maintenance_time_ = context_.get_time();
+  Time next_record_time_ = Time::min();
   rpc::Endpoint endpoint_;
   Environment environment_;
   std::unique_ptr<Leadership> leadership_;

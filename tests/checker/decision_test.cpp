@@ -40,6 +40,46 @@ TEST_F(DecisionTest, OnlyANewOrHigherMinimumAlsoNeedsTheQuorumOfTheRegistry) {
   EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
 }
 
+class RegistryWaitTest : public DecisionTest {
+ protected:
+  /// Controller 0 leads, and a request for a minimum gets only timeouts from 2 s on.
+  RegistryWaitTest() {
+    for (Epoch epoch = 2; epoch < end_epoch + 2; ++epoch)
+      planning_passes.push_back({.epoch = epoch, .term = 1});
+    for (Time time = 1s; time < 30s; time += 2s) {
+      add_event(0, time, request, 1, 1000);
+      add_timeout(time + 500ms);
+    }
+  }
+
+  void add_registry_leader(std::uint32_t index, Time start) {
+    for (Time time = start; time < summary.end; time += 1s)
+      registry_terms[index].push_back({time, 2});
+  }
+
+  const Counts one_violation = {{"unanswered_request", 1}};
+};
+
+TEST_F(RegistryWaitTest, OnlyACutBetweenTheLeadersExcusesATimeout) {
+  add_registry_leader(1, 0s);
+  FaultRecord& cut = add_fault("cut", Role::controller, 0, 5s);
+  cut.peers = {{Role::registry, 1}};
+  EXPECT_EQ(count_violations(), Counts{});
+  cut.peers = {{Role::registry, 2}};
+  EXPECT_EQ(count_violations(), one_violation);
+  cut.node->index = 2;
+  cut.peers = {{Role::registry, 1}};
+  EXPECT_EQ(count_violations(), one_violation);
+}
+
+TEST_F(RegistryWaitTest, LostLogsExcuseATimeoutOnlyUntilTheNextTerm) {
+  for (const int index : {0, 1})
+    add_fault("kill", Role::registry, index, 1s, 2s).empties_disk = true;
+  EXPECT_EQ(count_violations(), Counts{});
+  add_registry_leader(2, 4s);
+  EXPECT_EQ(count_violations(), one_violation);
+}
+
 TEST_F(DecisionTest, RefusalOfAnEarlierRequestLeavesALaterOneUndecided) {
   add_event(0, 28s, request, 2, 0);
   add_event(0, 28'100ms, request, 3, 0);

@@ -37,7 +37,11 @@ RecordFile write_rows(NodeAddress node, std::uint32_t incarnation, Predicate is_
       if constexpr (requires { row.user; }) {
         if (!is_included(row.user)) continue;
       }
-      writer.add_record(row);
+      if constexpr (requires { row.assignment; }) {
+        writer.add_assignment(row);
+      } else {
+        writer.add_record(row);
+      }
     }
   };
   (write_table(tables), ...);
@@ -139,6 +143,8 @@ RecordedRun PlantedHistoryTest::record_run() const {
     if (std::ranges::count(files, node, &RecordFile::node) == 0) files.push_back({node});
   }
   files.push_back(write_rows({Role::controller, 0}, 0, is_any_user, planning_passes, ledger));
+  for (const auto& [index, rows] : registry_terms)
+    files.push_back(write_rows({Role::registry, index}, 0, is_any_user, rows));
   return run;
 }
 

@@ -73,7 +73,9 @@ class PlantedHistoryTest : public testing::Test {
   std::deque<FloorRecord> floors;  ///< Of the first incarnation of cell A.
   std::deque<GatewayLeaseRecord> gateway_leases;
   std::deque<EpochRecord> planning_passes;  ///< Of controller 0.
-  std::deque<LedgerRecord> ledger;          ///< Of controller 0.
+  /// By index of the registry's replica.
+  std::map<std::uint32_t, std::deque<AssignmentRecord>> registry_terms;
+  std::deque<LedgerRecord> ledger;  ///< Of controller 0.
 };
 
 }  // namespace skylease::checker

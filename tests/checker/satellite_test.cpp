@@ -146,5 +146,32 @@ TEST_F(SatelliteTest, ChannelOfAMovingUserInRainEqualsTheDefinition) {
   EXPECT_EQ(actual, expected);
 }
 
+TEST_F(SatelliteTest, MinimumsThatFitOtherGatewaysExcuseNoPreemptionOnABentPipe) {
+  scenario.payloads.push_back({.name = "bent", .has_inter_satellite_links = false});
+  scenario.satellites[satellite].payload_number = 1;
+  const auto gateway_position = scenario.ground_cells[0].position;
+  for (const int index : {0, 1}) {
+    scenario.gateways[index].position = gateway_position;
+    scenario.gateways[index].capacity_bps = min_rate_bps / 2;
+  }
+  GatewayInput& remote_gateway = scenario.gateways[2];
+  remote_gateway.position = to_position({-45, 5});
+  remote_gateway.capacity_bps = min_rate_bps;
+  const auto add_lease = [&](int node, int gateway, std::uint64_t rate_bps) {
+    gateway_leases.push_back(
+        {0, end_epoch, rate_bps, to_id<AccessNodeId>(node), to_id<GatewayId>(gateway)});
+  };
+  serve_from_satellite(70);
+  for (const int gateway : {0, 1}) add_lease(satellite, gateway, min_rate_bps / 2);
+  add_grant(0, satellite, {70, 70}, 0, 0).beam = beam;
+  add_event(0, 6'960ms, AdmissionEvent::suspended);
+  admit_user(1, min_rate_bps, 1s, first_cell);
+  add_grant(1, first_cell, {10, end_epoch});
+  add_lease(first_cell, 2, min_rate_bps);
+  EXPECT_EQ(count_violations()["displaced_minimum"], 1);
+  remote_gateway.capacity_bps = min_rate_bps / 2;
+  EXPECT_EQ(count_violations()["displaced_minimum"], 0);
+}
+
 }  // namespace
 }  // namespace skylease::checker

@@ -1,5 +1,8 @@
 #include "checker/planted_history.hpp"
+#include "checker/promises/grant_checks.hpp"
+#include "checker/promises/rank_checks.hpp"
 #include "checker/promises/takeover_checks.hpp"
+#include "history/history_writer.hpp"
 
 namespace skylease::checker {
 namespace {
@@ -37,6 +40,90 @@ TEST_F(TakeoverCheckTest, LowerAssignmentMayFollowOnlyAfterARestartOfTheNode) {
   EXPECT_EQ(compare_grants({60, 90}, {10, 50}), (Counts{{"stale_term", 1}}));
   add_fault("kill", Role::access_node, cell_a, 5s, 5500ms);
   EXPECT_EQ(compare_grants({60, 90}, {10, 50}), Counts());
+}
+
+TEST_F(TakeoverCheckTest, RestatedAssignmentIsNoTakeover) {
+  RecordedRun run = record_run();
+  run.network.standby_count = 1;
+  const auto host = to_id<TerminalHostId>(run.network.get_first_customer_host());
+  RecordFile& file = run.history.files.emplace_back(RecordFile{get_instance_address(host, 1)});
+  HistoryWriter writer(&file.contents);
+  for (const AssignmentRecord row : {AssignmentRecord{1s, 11}, {5s, 20, false}, {9s, 31}})
+    writer.add_assignment(row);
+  writer.close();
+  const std::vector<Tenure> tenures = read_tenures(run.history, run.network).at(host);
+  ASSERT_EQ(tenures.size(), 2);
+  EXPECT_FALSE(tenures[0].is_takeover);
+  EXPECT_TRUE(tenures[1].is_takeover);
+}
+
+/// The host of user 0 is taken over at 10 s.
+class TakeoverExcuseTest : public PlantedHistoryTest {
+ protected:
+  /// The predecessor has `predecessor_rows`, and the successor all planted rows.
+  ViolationLog check_user(const RecordedRun& run) {
+    RunContext context = run.make_context();
+    context.tenures[TerminalHostId{0}] = tenures;
+    const std::vector admission_rows(admissions.begin(), admissions.end());
+    const std::vector grant_rows(grants.begin(), grants.end());
+    const std::array records{
+        TenureRecords{0, {.admissions = predecessor_rows}},
+        TenureRecords{11, {.admissions = admission_rows, .grants = grant_rows}}};
+    Visibility visibility(context);
+    const UserTimeline user(context, visibility, UserId{0}, records[1].records);
+    ViolationLog log;
+    check_grants(user, visibility, records, AcceptedTerms(run.network.get_access_node_count()),
+                 log);
+    check_ranks(user, log);
+    return log;
+  }
+
+  std::uint64_t count_overcommits() {
+    return check_user(record_run()).get_count(ViolationKind::overcommit);
+  }
+
+  /// Returns the number of lost admissions if user 0 moves a few metres in `epoch`.
+  std::uint64_t count_lost_admissions(Epoch epoch) {
+    RecordedRun run = record_run();
+    for (const auto& [start, lat_deg] : {std::pair<Epoch, double>{0, 45}, {epoch, 45.0001}}) {
+      ExternalRecord record{.epoch = start, .terms = {min_rate_bps}};
+      set_position(record, {lat_deg, 5});
+      run.world.get_external_users().add_record(record);
+    }
+    return check_user(run).get_count(ViolationKind::lost_admission);
+  }
+
+  std::vector<Tenure> tenures{
+      {.times = {0s, infinite_time}},
+      {.assignment = 11, .times = {10s, infinite_time}, .is_takeover = true}};
+  std::vector<AdmissionRecord> predecessor_rows;
+};
+
+TEST_F(TakeoverExcuseTest, SuccessorInheritsOnlyTheGrantsOfARequest) {
+  add_grant(0, cell_a, {103, 106});
+  EXPECT_EQ(count_overcommits(), 1);
+  predecessor_rows.push_back({9s, UserId{0}, 1});
+  EXPECT_EQ(count_overcommits(), 0);
+  tenures[1].is_takeover = false;
+  EXPECT_EQ(count_overcommits(), 1);
+}
+
+TEST_F(TakeoverExcuseTest, CrashedProcessCanHaveLostARequest) {
+  add_grant(0, cell_a, {103, 106});
+  summary.simulated = false;
+  EXPECT_EQ(count_overcommits(), 0);
+  tenures[0].times.end = 10s;
+  EXPECT_EQ(count_overcommits(), 1);
+}
+
+TEST_F(TakeoverExcuseTest, RankFallsOnlyWithAMoveAtTheTakeover) {
+  scenario.populations[0].external = true;
+  admit_user(0, min_rate_bps);
+  admissions.back().admission_epoch = 9;
+  add_event(0, 10'200ms, AdmissionEvent::admitted);
+  admissions.back().admission_epoch = 70;
+  EXPECT_EQ(count_lost_admissions(100), 0);
+  EXPECT_EQ(count_lost_admissions(200), 1);
 }
 
 }  // namespace

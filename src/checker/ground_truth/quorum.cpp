@@ -8,6 +8,8 @@ namespace skylease::checker {
 namespace {
 
 constexpr Epoch planning_lead_epochs = 2;
+/// The registry's leader records its term about once per second.
+constexpr Duration registry_record_lifetime = 1500ms;
 
 enum class Membership : std::uint8_t { learner, joining, member, replaced };
 
@@ -102,7 +104,8 @@ void complete_moves(std::span<Replica> replicas, Time time) {
 }
 
 /// Applies the events at `time` and returns whether the group has a quorum from then on.
-bool advance_group(std::span<Replica> replicas, Time time, bool starts_term) {
+bool advance_group(std::span<Replica> replicas, Time time, const LeaderHistory& leaders) {
+  const bool starts_term = leaders.term_starts.contains(time);
   for (Replica& replica : replicas) {
     if (replica.catch_up_start && time - *replica.catch_up_start >= replica_catch_up_time) {
       replica.votes = true;
@@ -118,6 +121,11 @@ bool advance_group(std::span<Replica> replicas, Time time, bool starts_term) {
   for (std::size_t rank = 0; rank < replicas.size(); ++rank) {
     if (can_lead(replicas[rank], replicas, time)) leader_ranks.push_back(rank);
   }
+  // Only the actual leader replicates its log.
+  const auto is_follower = [&](std::size_t rank) {
+    return !leaders.leading_times[rank].contains(time);
+  };
+  if (!std::ranges::all_of(leader_ranks, is_follower)) std::erase_if(leader_ranks, is_follower);
   for (Replica& replica : replicas) {
     const bool reaches_leader = std::ranges::any_of(
         leader_ranks, [&](std::size_t rank) { return replica.peer_times[rank].contains(time); });
@@ -152,7 +160,26 @@ bool has_several_failures(const Network& network, const Connectivity& connectivi
   return std::set(zones.begin(), zones.end()).size() > 1;
 }
 
-}  // namespace
+/// Returns by rank when each replica of `region` planned.
+std::vector<TimeSet> read_leading_times(const RunHistory& history, const Region& region) {
+  std::vector<TimeSet> leading_times(region.replicas.size());
+  if (history.summary.faults.empty()) return leading_times;
+  for (const RecordFile& file : history.files) {
+    const auto replica = std::ranges::find(region.replicas, to_id<ControllerId>(file.node.index));
+    if (file.node.role != Role::controller || replica == region.replicas.end()) continue;
+    HistoryReader(file).visit_rows<EpochRecord>([&](const EpochRecord& pass) {
+      const Time start = get_epoch_start(pass.epoch - planning_lead_epochs);
+      leading_times[replica - region.replicas.begin()].add_span({start, start + epoch_duration});
+    });
+  }
+  return leading_times;
+}
+
+TimeSet unite_times(std::span<const TimeSet> sets) {
+  TimeSet times;
+  for (const TimeSet& set : sets) times |= set;
+  return times;
+}
 
 std::set<Time> find_term_starts(const RunHistory& history, RegionId region) {
   if (std::ranges::none_of(history.summary.faults, &FaultRecord::empties_disk)) return {};
@@ -170,15 +197,42 @@ std::set<Time> find_term_starts(const RunHistory& history, RegionId region) {
   return starts;
 }
 
+}  // namespace
+
+LeaderHistory read_region_leaders(const RunHistory& history, const Network& network, RegionId id) {
+  return {read_leading_times(history, network.get_region(id)), find_term_starts(history, id)};
+}
+
+LeaderHistory read_registry_leaders(const RunHistory& history, const Network& network) {
+  LeaderHistory leaders{std::vector<TimeSet>(network.get_registry_layout().replicas.size())};
+  for (const RecordFile& file : history.files) {
+    if (file.node.role != Role::registry || file.node.index >= leaders.leading_times.size())
+      continue;
+    std::optional<std::uint64_t> term;
+    HistoryReader(file).visit_rows<AssignmentRecord>([&](const AssignmentRecord& row) {
+      leaders.leading_times[file.node.index].add_span(
+          {row.time, row.time + registry_record_lifetime});
+      if (std::exchange(term, row.assignment) != row.assignment)
+        leaders.term_starts.insert(row.time);
+    });
+  }
+  return leaders;
+}
+
 QuorumHistory replay_quorum(const Network& network, const RunSummary& summary,
                             const Connectivity& connectivity, const Region& region,
-                            const std::set<Time>& term_starts, Role role) {
+                            const LeaderHistory& leaders, Role role) {
   std::set<Time> event_times = {summary.end};
-  for (const Time time : term_starts) event_times.insert({time, time + replica_catch_up_time});
+  const auto add_event = [&](Time time) {
+    if (time < summary.end) event_times.insert({time, time + replica_catch_up_time});
+  };
+  std::ranges::for_each(leaders.term_starts, add_event);
+  for (const TimeSet& times : leaders.leading_times) {
+    for (const auto [start, end] : times) std::ranges::for_each(std::array{start, end}, add_event);
+  }
   for (const FaultRecord& fault : summary.faults) {
-    for (const Time time : {fault.start, std::min(fault.end, summary.end) + fault.sync_duration}) {
-      if (time < summary.end) event_times.insert({time, time + replica_catch_up_time});
-    }
+    add_event(fault.start);
+    add_event(std::min(fault.end, summary.end) + fault.sync_duration);
   }
   for (const VotingRecord& record : summary.voting_replicas) event_times.insert(record.time);
   std::vector<Replica> replicas = make_replicas(network, summary, connectivity, region, role);
@@ -190,7 +244,7 @@ QuorumHistory replay_quorum(const Network& network, const RunSummary& summary,
   QuorumHistory quorum{.eligible_times = std::vector<TimeSet>(replicas.size())};
   for (Time time{}; time < summary.end;) {
     const Time next_time = *event_times.upper_bound(time);
-    if (!advance_group(replicas, time, term_starts.contains(time)) &&
+    if (!advance_group(replicas, time, leaders) &&
         has_several_failures(network, connectivity, replicas, time)) {
       quorum.excused_times.add_span({time, next_time});
     }
@@ -201,15 +255,20 @@ QuorumHistory replay_quorum(const Network& network, const RunSummary& summary,
     }
     time = next_time;
   }
+  const TimeSet led_times = unite_times(leaders.leading_times);
+  for (std::size_t rank = 0; rank < replicas.size(); ++rank) {
+    quorum.leader_times.push_back(quorum.eligible_times[rank] -
+                                  (led_times - leaders.leading_times[rank]));
+  }
   return quorum;
 }
 
 TimeSet find_no_registry_times(const Connectivity& connectivity, const Region& region,
                                const QuorumHistory& quorum, const QuorumHistory& registry_quorum) {
   TimeSet times = registry_quorum.excused_times;
-  for (std::size_t rank = 0; rank < quorum.eligible_times.size(); ++rank) {
-    for (std::uint32_t index = 0; index < registry_quorum.eligible_times.size(); ++index) {
-      times |= (quorum.eligible_times[rank] & registry_quorum.eligible_times[index]) -
+  for (std::size_t rank = 0; rank < quorum.leader_times.size(); ++rank) {
+    for (std::uint32_t index = 0; index < registry_quorum.leader_times.size(); ++index) {
+      times |= (quorum.leader_times[rank] & registry_quorum.leader_times[index]) -
                connectivity.get_connected_times(to_address(region.replicas[rank]),
                                                 {Role::registry, index});
     }
@@ -218,23 +277,12 @@ TimeSet find_no_registry_times(const Connectivity& connectivity, const Region& r
 }
 
 TimeSet find_slow_quorum_times(const Network& network, const RunHistory& history,
-                               const Region& region, const std::set<Time>& term_starts) {
+                               const Region& region, const LeaderHistory& leaders) {
   RunSummary summary = history.summary;
   const auto is_slow_disk = [](const FaultRecord& fault) { return fault.action == "slow_disk"; };
   if (std::erase_if(summary.faults, is_slow_disk) == 0) return {};
-  TimeSet leading_times;
-  for (const RecordFile& file : history.files) {
-    if (file.node.role != Role::controller ||
-        std::ranges::count(region.replicas, to_id<ControllerId>(file.node.index)) == 0) {
-      continue;
-    }
-    HistoryReader(file).visit_rows<EpochRecord>([&](const EpochRecord& pass) {
-      const Time start = get_epoch_start(pass.epoch - planning_lead_epochs);
-      leading_times.add_span({start, start + epoch_duration});
-    });
-  }
-  return leading_times -
-         replay_quorum(network, summary, Connectivity(network, summary), region, term_starts)
+  return unite_times(leaders.leading_times) -
+         replay_quorum(network, summary, Connectivity(network, summary), region, leaders)
              .excused_times;
 }
 

@@ -132,13 +132,6 @@ bool may_be_admitted(const UserTimeline& user, Time time) {
   if (user.admission.acknowledgement || user.admission.starts_with_release) return true;
   // The previous window has that grant too, and the request that preceded it.
   if (user.context.epochs.start > 0 && time < user.context.history.summary.start) return true;
-  // The first maps after a takeover have the grants of the previous instance, and of its requests.
-  for (const Tenure& tenure :
-       user.context.get_tenures(user.context.network.get_terminal_host(user.id))) {
-    if (tenure.assignment > 0 &&
-        TimeSpan{tenure.times.start, tenure.times.start + 1s}.contains(time))
-      return true;
-  }
   std::uint32_t sequence = 0;
   bool is_undecided = !user.records.admissions.empty() &&
                       user.records.admissions.front().reason == AdmissionReason::commit_timeout;
@@ -156,14 +149,15 @@ bool may_be_admitted(const UserTimeline& user, Time time) {
   return is_undecided;
 }
 
-void check_entitlement(const UserTimeline& user, const GrantRecord& grant, ViolationLog& log) {
+void check_entitlement(const UserTimeline& user, const GrantRecord& grant, TimeSpan inherited_times,
+                       ViolationLog& log) {
   if (grant.units.unit_count == 0) return;
   const int end_unit = grant.units.first_unit + grant.units.unit_count;
   std::string_view problem;
   if (end_unit > units_per_beam ||
       grant.beam >= user.context.network.get_beam_count(grant.access_node)) {
     problem = "do not all exist";
-  } else if (!may_be_admitted(user, grant.received)) {
+  } else if (!inherited_times.contains(grant.received) && !may_be_admitted(user, grant.received)) {
     problem = "were granted to a user who was never admitted";
   } else {
     return;
@@ -240,15 +234,44 @@ void check_link_slot(const UserTimeline& user, const GrantRecord& grant, Violati
   }
 }
 
-}  // namespace
-
-void check_grants(const UserTimeline& user, const AcceptedTerms& terms, ViolationLog& log) {
+/// In `inherited_times`, a grant needs no admission.
+void check_tenure(const UserTimeline& user, const AcceptedTerms& terms, TimeSpan inherited_times,
+                  ViolationLog& log) {
   check_versions(user, terms, log);
   for (const GrantRecord& grant : user.records.grants) {
-    check_entitlement(user, grant, log);
+    check_entitlement(user, grant, inherited_times, log);
     check_link_slot(user, grant, log);
   }
   check_link_limit(user, log);
+}
+
+/// The first maps after a takeover have the grants of the previous instance, and of its requests.
+TimeSpan get_inherited_times(const Tenure& tenure) {
+  return {tenure.times.start, tenure.times.start + (tenure.is_takeover ? 1s : 0s)};
+}
+
+}  // namespace
+
+void check_grants(const UserTimeline& user, Visibility& visibility,
+                  std::span<const TenureRecords> records, const AcceptedTerms& terms,
+                  ViolationLog& log) {
+  const RunContext& context = user.context;
+  const auto tenures = context.get_tenures(context.network.get_terminal_host(user.id));
+  // The predecessor of the first tenure has no history.
+  if (records.size() == 1)
+    return check_tenure(user, terms, tenures.empty() ? TimeSpan{} : get_inherited_times(tenures[0]),
+                        log);
+  bool may_inherit = true;
+  bool had_request = false;
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    const UserTimeline instance(context, visibility, user.id, records[index].records);
+    check_tenure(instance, terms, may_inherit ? get_inherited_times(tenures[index]) : TimeSpan{},
+                 log);
+    had_request |= may_be_admitted(instance, infinite_time);
+    // A process that crashes loses its last rows.
+    may_inherit = had_request ||
+                  (!context.history.summary.simulated && tenures[index].times.end == infinite_time);
+  }
 }
 
 }  // namespace skylease::checker

@@ -49,20 +49,29 @@ std::vector<Epoch> list_move_epochs(const UserTimeline& user) {
   return epochs;
 }
 
+/// A move that the registry committed while the previous instance was silent keeps that epoch,
+/// although its position is recorded at the takeover. The moves in between are not recorded.
+bool is_move_before_takeover(const UserTimeline& user, Epoch admission_epoch) {
+  const RunContext& context = user.context;
+  const VehiclePath& path = user.channel.get_path();
+  const auto get_position = [&](Epoch epoch) {
+    return path.get_position(std::clamp(epoch, context.epochs.start, context.epochs.end - 1));
+  };
+  return std::ranges::any_of(
+      context.get_tenures(context.network.get_terminal_host(user.id)), [&](const Tenure& tenure) {
+        const Epoch start = get_epoch(tenure.times.start);
+        return tenure.is_takeover &&
+               EpochSpan{start - review_epochs, start + 1}.contains(admission_epoch) &&
+               get_position(start - 1) != get_position(start + move_lead_epochs);
+      });
+}
+
 bool is_epoch_of_move(const UserTimeline& user, const AdmissionRecord& row) {
   const Epoch admission_epoch = row.admission_epoch;
   if (admission_epoch > get_epoch(row.time) + review_epochs) return false;  // No move is known yet.
   // The positions outside a window are unknown, so such a rank is not judged.
   if (!user.context.epochs.contains(admission_epoch)) return true;
-  // A move that the registry committed while the previous instance was silent keeps that epoch,
-  // although its position is recorded at the takeover.
-  const RunContext& context = user.context;
-  for (const Tenure& tenure : context.get_tenures(context.network.get_terminal_host(user.id))) {
-    const Epoch start = get_epoch(tenure.times.start);
-    if (tenure.assignment > 0 && !user.channel.get_path().is_fixed() &&
-        EpochSpan{start - review_epochs, start + 1}.contains(admission_epoch))
-      return true;
-  }
+  if (is_move_before_takeover(user, admission_epoch)) return true;
   const EpochSet reviewable = user.enforced & user.connected;
   return std::ranges::any_of(list_move_epochs(user), [&](Epoch move_epoch) {
     if (row.reason != AdmissionReason::no_capacity)

@@ -23,7 +23,7 @@ EpochVector<std::int64_t> dilate_rates(const EpochVector<std::int64_t>& rates_bp
 
 }  // namespace
 
-const SpareBackhaul::Window& SpareBackhaul::load_window(Epoch epoch) {
+SpareBackhaul::Window& SpareBackhaul::load_window(Epoch epoch) {
   const EpochSpan epochs = get_window(epoch).clip_to(context_.epochs);
   if (const auto entry = windows_.find(epochs.start); entry != windows_.end()) return entry->second;
   if (windows_.size() == max_window_count) windows_.clear();
@@ -68,6 +68,32 @@ const EpochSet& SpareBackhaul::get_shared_epochs(AccessNodeId node, AccessNodeId
   return entry->second;
 }
 
+const EpochSet& SpareBackhaul::get_common_epochs(Window& window, GatewayId gateway) {
+  const EpochSpan epochs = window.other_sums_bps.get_epochs();
+  const auto [entry, is_new] = window.common_epochs.try_emplace(gateway, epochs);
+  if (!is_new) return entry->second;
+  for (const auto& [node, rates_bps] : window.other_rates_bps) {
+    for (const EpochSpan unusable : EpochSet(epochs) - get_settled_epochs(node, gateway)) {
+      for (Epoch epoch = unusable.start; epoch < unusable.end; ++epoch) {
+        if (rates_bps[epoch] > 0) entry->second = entry->second - EpochSpan{epoch, epoch + 1};
+      }
+    }
+  }
+  return entry->second;
+}
+
+EpochVector<std::int64_t> SpareBackhaul::compute_remote_rates(AccessNodeId node, EpochSpan epochs) {
+  EpochVector<std::int64_t> rates_bps(epochs);
+  if (!context_.gateway_reach.is_bent_pipe(node)) return rates_bps;
+  for (std::size_t index = 0; index < context_.network.gateways.size(); ++index) {
+    const auto gateway = to_id<GatewayId>(index);
+    for (const EpochSpan remote :
+         get_common_epochs(load_window(epochs.start), gateway) - get_settled_epochs(node, gateway))
+      rates_bps.add_value(remote, to_rate_limit(context_.network.gateways[index].capacity_bps));
+  }
+  return rates_bps;
+}
+
 EpochVector<std::int64_t> SpareBackhaul::compute_gateway_rates(AccessNodeId node,
                                                                EpochSpan epochs) {
   EpochVector<std::int64_t> rates_bps(epochs);
@@ -79,18 +105,19 @@ EpochVector<std::int64_t> SpareBackhaul::compute_gateway_rates(AccessNodeId node
     for (const EpochSpan settled : get_settled_epochs(node, to_id<GatewayId>(index)))
       rates_bps.add_value(settled, to_rate_limit(context_.network.gateways[index].capacity_bps));
   }
+  EpochVector<std::int64_t> remote_rates_bps = compute_remote_rates(node, epochs);
   const Window& window = load_window(epochs.start);
-  const auto own = window.other_rates_bps.find(node);
-  for (Epoch epoch = epochs.start; epoch < epochs.end; ++epoch) {
-    rates_bps[epoch] -= window.other_sums_bps[epoch];
-    if (own != window.other_rates_bps.end()) rates_bps[epoch] += own->second[epoch];
-  }
   for (const auto& [other, held_bps] : window.bent_pipe_rates_bps) {
     if (other == node) continue;
-    for (const EpochSpan shared : get_shared_epochs(node, other) & epochs) {
-      for (Epoch epoch = shared.start; epoch < shared.end; ++epoch)
-        rates_bps[epoch] -= held_bps[epoch];
-    }
+    const EpochSet& shared = get_shared_epochs(node, other);
+    for (Epoch epoch = epochs.start; epoch < epochs.end; ++epoch)
+      (shared.contains(epoch) ? rates_bps : remote_rates_bps)[epoch] -= held_bps[epoch];
+  }
+  const auto own = window.other_rates_bps.find(node);
+  for (Epoch epoch = epochs.start; epoch < epochs.end; ++epoch) {
+    std::int64_t other_bps = window.other_sums_bps[epoch];
+    if (own != window.other_rates_bps.end()) other_bps -= own->second[epoch];
+    rates_bps[epoch] -= other_bps - std::clamp<std::int64_t>(remote_rates_bps[epoch], 0, other_bps);
   }
   return rates_bps;
 }

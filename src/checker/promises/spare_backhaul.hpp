@@ -7,8 +7,8 @@
 namespace skylease::checker {
 
 /// What the gateways of an access node leave for its floors, whatever the leases were. The result
-/// is a lower bound: all floors of each node that can use one of those gateways count against them.
-/// Not thread-safe.
+/// is a lower bound: all floors of each bent pipe that sees one of those gateways count against
+/// them, and those floors of other nodes that the remaining gateways cannot carry. Not thread-safe.
 class SpareBackhaul {
  public:
   SpareBackhaul(const RunContext& context, const HeldUnitStore& held_units)
@@ -31,9 +31,14 @@ class SpareBackhaul {
     std::map<AccessNodeId, EpochVector<std::int64_t>> bent_pipe_rates_bps;
     std::map<AccessNodeId, EpochVector<std::int64_t>> other_rates_bps;
     EpochVector<std::int64_t> other_sums_bps;
+    /// The epochs in which every node of `other_rates_bps` that has floors can use the gateway.
+    std::map<GatewayId, EpochSet> common_epochs;
   };
 
-  const Window& load_window(Epoch epoch);
+  Window& load_window(Epoch epoch);
+  const EpochSet& get_common_epochs(Window& window, GatewayId gateway);
+  /// Returns the capacity that `node` cannot use, but all nodes with inter-satellite links can.
+  EpochVector<std::int64_t> compute_remote_rates(AccessNodeId node, EpochSpan epochs);
   /// Returns the epochs in which `node` had the time to lease from `gateway`.
   const EpochSet& get_settled_epochs(AccessNodeId node, GatewayId gateway);
   /// Returns the epochs in which `other` can hold leases at a gateway that `node` sees.

@@ -9,15 +9,17 @@ namespace {
 
 void append_tenures(const RecordFile& file, std::vector<Tenure>& tenures) {
   std::optional<Tenure> open;
+  bool has_rows = false;
   const auto close_tenure = [&](Time end) {
     if (!open) return;
     open->times.end = end;
     tenures.push_back(*std::exchange(open, std::nullopt));
   };
   HistoryReader(file).visit_rows<AssignmentRecord>([&](const AssignmentRecord& row) {
+    const bool is_takeover = std::exchange(has_rows, true) && row.assignment > 0;
     if (open && row.is_serving && row.assignment == open->assignment) return;
     close_tenure(row.time);
-    if (row.is_serving) open = Tenure{&file, row.assignment, {row.time, row.time}};
+    if (row.is_serving) open = Tenure{&file, row.assignment, {row.time, row.time}, {}, is_takeover};
   });
   close_tenure(infinite_time);
 }

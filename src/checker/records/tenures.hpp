@@ -18,6 +18,8 @@ struct Tenure {
   TimeSpan times;  ///< Without a recorded stop, until the instance's next tenure.
   /// The part of `times` before a higher assignment started. The duty to serve applies only then.
   TimeSpan duty;
+  /// False if `times` starts with the file, whose first row only restates that the instance serves.
+  bool is_takeover = false;
 };
 
 /// Has no entry for a host that recorded no tenure. Each vector ascends by start.

@@ -344,8 +344,8 @@ void Service::query_nodes(AnswerGatherer& gatherer, const std::vector<NodeAddres
       nodes, query_timeout,
       [this, query_time = clock_.get_time(), handler = std::move(handler)](const Answers& answers) {
         for (const auto& [node, answer] : answers) {
-          if (node.role == Role::controller && get_metric(answer, "voting") > 0 &&
-              supervisor_.is_running(node))
+          if ((node.role == Role::controller || node.role == Role::registry) &&
+              get_metric(answer, "voting") > 0 && supervisor_.is_running(node))
             history_.record_voting(node, query_time);
         }
         handler(answers);
