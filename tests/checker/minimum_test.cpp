@@ -585,11 +585,11 @@ TEST_F(StarvationTest, UnitsAreNotSpareInAMapThatPrecededTheirRelease) {
     }
   };
   const auto previous_rows = std::pair(admissions, grants);
-  plant_releases(44ms);
+  plant_releases(49ms);
   EXPECT_EQ(count_violations()["unserved_minimum"], 0);
   EXPECT_THAT(check_run().text, HasSubstr("release_after_map 1"));
   std::tie(admissions, grants) = previous_rows;
-  plant_releases(45ms);
+  plant_releases(50ms);
   EXPECT_EQ(count_violations()["unserved_minimum"], 1);
 }
 

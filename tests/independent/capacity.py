@@ -45,9 +45,8 @@ def count_announced_units(users, units, grants, periods):
         epoch = int(-(-release_ms // EPOCH_MS))
         rows = grants[(grants.user == user) & (grants.start_epoch < epoch)
                       & (grants.end_epoch >= epoch)]
-        leads_ms = (rows.version * EPOCH_MS - rows.sent_ms).clip(upper=MAX_MAP_LEAD_MS)
         delays_ms = (rows.received_ms - rows.sent_ms).clip(upper=MAX_RADIO_DELAY_MS)
-        if (release_ms + delays_ms > epoch * EPOCH_MS - leads_ms).any():
+        if (release_ms + delays_ms > epoch * EPOCH_MS - MAX_MAP_LEAD_MS).any():
             counts[epoch] += units[np.searchsorted(users, user), epoch - 1]
     return counts
 

@@ -239,7 +239,7 @@ def test_units_are_not_spare_in_a_map_that_preceded_their_release(run, excess):
     run.interrupt_minimum(30)
     run.add_event(MINIMUM_USER, 5000, "suspended")
     run.add_second_minimum(3800, 6001, end_epoch=59, priority=1)
-    run.add_event(NEW_USER, 5856 - excess, "released", sequence=2)
+    run.add_event(NEW_USER, 5851 - excess, "released", sequence=2)
     run.assert_counters("unserved_minimum", is_broken=excess, exemption="release_after_map")
 
 
@@ -406,7 +406,7 @@ def test_release_frees_no_unit_of_its_own_epoch(run, excess):
     run.add_second_minimum(4900, 6001, end_epoch=80, priority=1)
     run.add_event(NEW_USER, 7901 - excess, "released", sequence=2)
     run.assert_counters(is_broken=False, exemption="release_after_map" if excess else None)
-    run.admissions[-1]["time_ms"] = 7855
+    run.admissions[-1]["time_ms"] = 7850
     run.assert_counters("unserved_minimum")
 
 

@@ -138,16 +138,15 @@ bool is_ended_by_channel(const UserTimeline& user, const NeededUnits& row) {
          });
 }
 
-/// The map of an epoch is assumed to have the lead of the grant's version, up to the longest
-/// regular one.
+/// The units matter only on a beam with waiters, whose maps are built `max_map_lead` before their
+/// epoch. They can be sent several milliseconds later, so `sent` does not show that instant.
 bool is_released_after_map(const UserTimeline& user, const NeededUnits& row) {
   const Time end = get_epoch_start(row.epochs.end);
   return std::ranges::any_of(
       user.get_working_grants(row.epochs.end - 1), [&](const GrantRecord* grant) {
-        const Duration lead = std::min(get_epoch_start(grant->version) - grant->sent, max_map_lead);
         const Duration delay = std::min(grant->received - grant->sent, max_radio_delay);
         return get_beam(*grant) == row.beam &&
-               !user.admission.unentitled_times.contains(end - lead - delay);
+               !user.admission.unentitled_times.contains(end - max_map_lead - delay);
       });
 }
 
