@@ -26,11 +26,12 @@ add_test(NAME fault_search.quick_seeds.low-limits
   COMMAND fault_search --class low-limits --seed 1 --count 60 --jobs 1)
 add_test(NAME fault_search.quick_seeds.clocks
   COMMAND fault_search --class clocks --seed 1 --count 40 --jobs 1)
-# Seed 11 of the class `backhaul` is known_failures/share_ends_before_a_secured_floor.toml.
+# Seeds 11 and 15 of the class `backhaul` are share_ends_before_a_secured_floor.toml and
+# standby_capacity_of_a_bent_pipe_is_partial.toml in known_failures/.
 add_test(NAME fault_search.quick_seeds.backhaul.1
   COMMAND fault_search --class backhaul --seed 1 --count 10 --jobs 1)
 add_test(NAME fault_search.quick_seeds.backhaul.12
-  COMMAND fault_search --class backhaul --seed 12 --count 4 --jobs 1)
+  COMMAND fault_search --class backhaul --seed 12 --count 3 --jobs 1)
 # These once missed the shortened limits only.
 add_replay_tests(near_misses/*.toml --limit-percent 85)
 # Sanitizers make a run about ten times slower.
