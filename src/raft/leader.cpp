@@ -327,6 +327,9 @@ void Leader::send_append(const Peer& peer, wire::Append append, Time now) {
     append.set_promoted_incarnation(peer.status.incarnation);
   }
   append.set_transfer_leadership(is_ready_successor(peer));
+  // An entry that this leader appended before the vote request arrives would void the vote.
+  if (append.transfer_leadership() && !std::exchange(transfer_->is_announced, true))
+    transfer_->deadline = std::max(transfer_->deadline, now + expected_vote_duration);
   wire::Message message;
   *message.mutable_append() = std::move(append);
   member_.send_message(peer.member_index, std::move(message));

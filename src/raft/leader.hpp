@@ -71,6 +71,7 @@ class Leader {
   struct Transfer {
     std::size_t member_index;
     Time deadline;
+    bool is_announced = false;  ///< The successor has been told to start its vote.
   };
 
   Peer* find_peer(std::size_t member_index);

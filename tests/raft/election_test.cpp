@@ -1,6 +1,7 @@
 // Leadership: stability, transfer and confirmation.
 #include <gtest/gtest.h>
 
+#include "raft/limits.hpp"
 #include "raft/test_group.hpp"
 
 namespace skylease::raft {
@@ -130,6 +131,20 @@ TEST_F(ElectionTest, TransferUnderLoadLosesNoProposal) {
   EXPECT_TRUE(run_until_leader(3, 700ms));
   EXPECT_EQ(get_committed_count(), 1002);
   EXPECT_EQ(get_election_count(), 1);
+}
+
+TEST(TransferTest, AnnouncementJustBeforeTheDeadlineCausesNoFailedVote) {
+  for (Duration sync_delay = 800ms; sync_delay < transfer_timeout; sync_delay += 10ms) {
+    TestGroup group;
+    group.run_for(1s);
+    group.get_member(3).sync_delay = sync_delay;
+    group.get_member(0).propose_entries(1);
+    group.get_member(0).transfer_leadership(3);
+    group.start_load(1, 1ms);
+    group.run_for(3s);
+    EXPECT_TRUE(group.get_replica(0).get_term() == 1 || group.get_replica(3).is_leader())
+        << "sync_delay = " << sync_delay / 1ms << " ms";
+  }
 }
 
 TEST_F(ElectionTest, TransferToDeadMemberIsAbandoned) {
