@@ -126,5 +126,16 @@ TEST_F(TakeoverExcuseTest, RankFallsOnlyWithAMoveAtTheTakeover) {
   EXPECT_EQ(count_lost_admissions(200), 1);
 }
 
+TEST_F(TakeoverExcuseTest, RankCanFallAfterAChangeThatNoInstanceRecorded) {
+  admit_user(0, min_rate_bps);
+  admissions.back().admission_epoch = 9;
+  for (const AdmissionEvent event : {AdmissionEvent::request, AdmissionEvent::admitted})
+    add_event(0, 10'200ms, event, 3);
+  admissions.back().admission_epoch = 101;
+  EXPECT_EQ(check_user(record_run()).get_count(ViolationKind::lost_admission), 0);
+  for (AdmissionRecord& row : admissions) row.sequence = std::min(row.sequence, 2U);
+  EXPECT_EQ(check_user(record_run()).get_count(ViolationKind::lost_admission), 1);
+}
+
 }  // namespace
 }  // namespace skylease::checker

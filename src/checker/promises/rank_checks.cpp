@@ -82,11 +82,32 @@ bool is_epoch_of_move(const UserTimeline& user, const AdmissionRecord& row) {
   });
 }
 
+/// True if `row` is the first answer after a takeover, and no instance recorded a sequence number
+/// before it. The registry can have used that number for a release or a higher minimum.
+bool follows_unrecorded_change(const UserTimeline& user, const AdmissionRecord& row) {
+  const auto has_gap = [&](const Tenure& tenure) {
+    if (!tenure.is_takeover || tenure.times.start > row.time) return false;
+    std::uint32_t recorded_sequence = 0;
+    std::uint32_t next_sequence = row.sequence;
+    for (const AdmissionRecord& other : user.records.admissions) {
+      if (other.time < tenure.times.start) {
+        recorded_sequence = std::max(recorded_sequence, other.sequence);
+      } else if (other.time < row.time) {
+        if (other.event == AdmissionEvent::admitted) return false;
+        next_sequence = std::min(next_sequence, other.sequence);
+      }
+    }
+    return next_sequence > recorded_sequence + 1;
+  };
+  return std::ranges::any_of(
+      user.context.get_tenures(user.context.network.get_terminal_host(user.id)), has_gap);
+}
+
 }  // namespace
 
 void check_ranks(const UserTimeline& user, ViolationLog& log) {
   for (const auto& [previous_epoch, row] : user.admission.demotions) {
-    if (is_epoch_of_move(user, row)) continue;
+    if (is_epoch_of_move(user, row) || follows_unrecorded_change(user, row)) continue;
     log.add_violation(
         ViolationKind::lost_admission,
         {row.time, user.id, std::nullopt,
