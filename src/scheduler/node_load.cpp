@@ -15,7 +15,8 @@ int BeamLoad::get_headroom_units(AccessNodeId node, int added_units) const {
 void NodeLoad::count_headroom(const Lease& lease, int sign) {
   auto& headroom = beams_[lease.beam].headroom_by_protected_node;
   const auto entry = headroom.try_emplace(lease.protected_node).first;
-  if ((entry->second += sign * lease.reserve_units) == 0) headroom.erase(entry);
+  entry->second += sign * lease.reserve_units;
+  if (entry->second == 0) headroom.erase(entry);
 }
 
 void NodeLoad::connect(int beam_count) {

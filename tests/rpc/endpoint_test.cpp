@@ -46,7 +46,7 @@ class EndpointTest : public testing::Test {
   /// Returns the datagram of the request.
   SentMessage complete_call(const std::string& request, Execution execution) {
     start_call(request, execution);
-    const SentMessage datagram = context.messages.back();
+    SentMessage datagram = context.messages.back();
     run_for(20ms);
     callee->send_reply(tickets.back(), "reply");
     run_for(20ms);
