@@ -6,6 +6,7 @@
 #include "cli/commands.hpp"
 #include "cli/time_option.hpp"
 #include "runtime/node/node_process.hpp"
+#include "runtime/node/role_adapter.hpp"
 #include "runtime/node_key.hpp"
 
 namespace skylease {
@@ -32,7 +33,8 @@ void add_node_command(CLI::App& app, Role role, const std::string& description) 
   // Hidden: only the launcher can provide the inherited descriptors.
   command->add_flag("--supervised", options->supervised)->group("");
   command->add_flag("--receive-files", options->receives_files)->needs("--supervised")->group("");
-  command->callback([options] { runtime::run_node_process(*options); });
+  command->callback(
+      [options] { runtime::run_node_process(*options, *runtime::make_full_role_adapter()); });
 }
 
 }  // namespace

@@ -46,8 +46,10 @@ struct Environment {
     return to_index(user) < network.get_end_user() && network.get_terminal_host(user) == host;
   }
 
-  void send_to_node(AccessNodeId node, GatewayId gateway, const wire::Message& message) const {
-    context.send_message({options.address, to_address(node), gateway}, message.SerializeAsString());
+  void send_to_node(AccessNodeId node, GatewayId gateway, const wire::Message& message,
+                    bool is_deferrable = false) const {
+    context.send_message({options.address, to_address(node), gateway, is_deferrable},
+                         message.SerializeAsString());
   }
   void send_to_controller(ControllerId controller, const wire::Message& message) const {
     if (network.get_controller(controller).is_removed) return;

@@ -13,6 +13,8 @@ namespace {
 /// A session ranks this many gateways first, because sorting thousands would delay a failover.
 constexpr std::size_t ranking_growth_factor = 8;
 constexpr int prompt_fence_count = 4;
+/// More segments in flight follow a loss, or would delay the maps that they were deferred to.
+constexpr std::size_t max_deferrable_backlog = 6;
 
 }  // namespace
 
@@ -321,9 +323,18 @@ void NodeSession::send_segments(bool acknowledge) {
       send_on_two_paths(message);
       uses_two_paths = get_backoff_factor(environment_.network, environment_.get_limits()) == 1;
     } else {
-      send_message(message);
+      environment_.send_to_node(node_, gateway_, message, can_defer_segment());
     }
   }
+}
+
+// The node answers a tentative lease at once, as it does the removal of its last one.
+bool NodeSession::can_defer_segment() const {
+  return state_.connected && state_.stream.get_backlog() <= max_deferrable_backlog &&
+         planner_.get_node(node_).get_lease_count() > 0 &&
+         std::ranges::all_of(state_.pending_passes, [&](const PendingPass& pass) {
+           return pass.last_tentative_sequence <= state_.applied_sequence;
+         });
 }
 
 void NodeSession::send_message(const wire::Message& message) const {

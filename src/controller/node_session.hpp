@@ -34,6 +34,8 @@ class NodeSession {
   void send_plans(scheduler::PassNumber pass, Epoch plan_epoch, bool periodic);
   /// Sends the next segment through two gateways if the planner has changes for this access node.
   void duplicate_next_plan();
+  /// True if the access node needs the next segment only for its next maps.
+  bool can_defer_segment() const;
   void send_message(const wire::Message& message) const;
 
   bool is_responsive(Time now) const;

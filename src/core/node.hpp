@@ -29,6 +29,9 @@ struct Envelope {
   /// a message to this gateway, which forwards it by sending it with the envelope unchanged from
   /// within `handle_message`.
   std::optional<GatewayId> gateway;
+  /// The receiver is an access node that needs to send nothing in reply before its next timer. A
+  /// runtime can deliver the message at the node's next wake-up. See `NodeContext::get_deferral`.
+  bool is_deferrable = false;
 };
 
 /// The files of a node's data directory, by name.
@@ -72,6 +75,9 @@ class NodeContext {
   /// Returns how long the oldest datagram that is not handled yet has waited, including the one in
   /// `handle_message`. A reply that seems missing can have arrived within this time.
   virtual Duration get_input_delay() { return Duration::zero(); }
+  /// While a deferred message is handled, `get_time` and `get_input_delay` read as if it had been
+  /// delivered on arrival. Returns by how much they are then behind.
+  virtual Duration get_deferral() { return Duration::zero(); }
   /// Sends one datagram of at most `max_payload_bytes`. It can be lost, delayed or reordered.
   virtual void send_message(const Envelope& envelope, std::string_view payload) = 0;
   /// Sends the datagrams that would otherwise wait for the end of the current call.

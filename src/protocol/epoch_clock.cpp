@@ -102,7 +102,7 @@ void EpochClock::request_time(NodeAddress peer) {
   std::erase_if(requests_,
                 [&](const Request& request) { return now - request.sent > clock_request_timeout; });
   if (requests_.size() == max_request_count) requests_.erase(requests_.begin());
-  requests_.push_back({peer, context_.draw_random(), now});
+  requests_.push_back({peer, context_.draw_random(), now + context_.get_deferral()});
   wire::Message message;
   message.mutable_time_request()->set_nonce(requests_.back().nonce);
   if (const std::optional<Duration> drift = measure_drift(now))
@@ -142,7 +142,9 @@ bool EpochClock::handle_message(const Envelope& envelope, const wire::Message& m
   const bool confirms_controller =
       was_confirmed_ && self_.role == Role::gateway && envelope.source.role == Role::controller;
   response.set_provisional(is_calibrating() && is_provisional_ && !confirms_controller);
-  context_.send_message({self_, envelope.source, envelope.gateway}, reply.SerializeAsString());
+  context_.send_message({self_, envelope.source, envelope.gateway,
+                         /*is_deferrable=*/envelope.source.role == Role::access_node},
+                        reply.SerializeAsString());
   return true;
 }
 

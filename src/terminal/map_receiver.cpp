@@ -392,6 +392,7 @@ void MapReceiver::review_alerted_nodes() {
 
 /// Behind a backlog even an urgent acknowledgement waits, because later segments can be queued.
 void MapReceiver::schedule_acknowledgement(Session& session, bool is_urgent) {
+  session.is_acknowledgement_urgent |= is_urgent;
   if (is_urgent && !clock_.has_input_backlog()) return send_acknowledgement(session, false);
   const Duration offset = uplink_offset + to_index(session.node) * epoch_duration;
   const Time time =
@@ -418,7 +419,8 @@ void MapReceiver::send_acknowledgement(Session& session, bool map_overdue) {
   *message.mutable_map_segment()->mutable_segment() = session.stream.make_acknowledgement();
   message.mutable_map_segment()->set_map_overdue(map_overdue);
   message.mutable_map_segment()->set_delay_ms(std::exchange(session.max_delay, 0ms) / 1ms);
-  sender_.send_message(session.node, message);
+  const bool is_urgent = std::exchange(session.is_acknowledgement_urgent, false) || map_overdue;
+  sender_.send_message(session.node, message, /*is_deferrable=*/!is_urgent);
 }
 
 void MapReceiver::request_new_session(AccessNodeId node, const wire::MapSegment& segment) {

@@ -69,6 +69,7 @@ class MapReceiver {
     TokenBucket false_alarms{default_load_limits.false_alarms_per_node};
     Time last_repeat_request = initial_time;
     Time acknowledgement_time = infinite_time;  ///< In input time.
+    bool is_acknowledgement_urgent = false;
     /// The moving average of a complete map's arrival time minus the start of its epoch.
     std::optional<Duration> arrival_offset;
     Duration max_delay{};  ///< Of the first transmissions since the last acknowledgement.

@@ -17,8 +17,10 @@ class MessageSender {
     message.set_assignment(assignment);
     suffix_ = message.SerializeAsString();
   }
-  void send_message(AccessNodeId node, const wire::Message& message) const {
-    context_.send_message({address_, to_address(node)}, message.SerializeAsString() + suffix_);
+  void send_message(AccessNodeId node, const wire::Message& message,
+                    bool is_deferrable = false) const {
+    context_.send_message({address_, to_address(node), std::nullopt, is_deferrable},
+                          message.SerializeAsString() + suffix_);
   }
 
  private:

@@ -203,7 +203,8 @@ bool TerminalGroup::dispatch_message(const Envelope& envelope, std::string_view 
   if (message.has_map_segment()) return maps_.handle_segment(node, message.map_segment());
   if (message.has_claim_reply()) return claims_.handle_reply(node, message.claim_reply());
   if (message.has_time_request()) {
-    sender_.send_message(node, make_time_response(message.time_request(), clock_.get_time()));
+    sender_.send_message(node, make_time_response(message.time_request(), clock_.get_time()),
+                         /*is_deferrable=*/true);
     return true;
   }
   return message.has_downlink() && handle_downlink(node, message.downlink());

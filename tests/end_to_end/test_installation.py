@@ -1,5 +1,6 @@
 """Builds the Debian package, and uses its contents from a temporary directory."""
 
+import contextlib
 import json
 import os
 import re
@@ -9,8 +10,15 @@ import sys
 from pathlib import Path
 
 import pytest
+from process_cluster import find_node_processes
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+SHORT_SCENARIO = """
+    run = { duration_s = 4, warmup_s = 0 }
+    shells = [{ satellites = 300, planes = 20 }]
+    gateways = [{ lat_deg = 41, lon_deg = -8 }]
+    populations = [{ count = 37, area = { lat_deg = 41, lon_deg = -8, radius_km = 10 } }]
+"""
 
 
 def run_command(*arguments, **options):
@@ -56,12 +64,7 @@ def test_run_without_arguments_runs_the_bundled_demo(prefix, tmp_path):
     # A short scenario stands in for the 60 s demo, which must load from where it is installed.
     demo = prefix / "share/skylease/scenarios/demo.toml"
     run_command(prefix / "bin/skylease", "validate", demo)
-    demo.write_text("""
-        run = { duration_s = 4, warmup_s = 0 }
-        shells = [{ satellites = 300, planes = 20 }]
-        gateways = [{ lat_deg = 41, lon_deg = -8 }]
-        populations = [{ count = 37, area = { lat_deg = 41, lon_deg = -8, radius_km = 10 } }]
-    """)
+    demo.write_text(SHORT_SCENARIO)
     run_command(prefix / "bin/skylease", "run", cwd=tmp_path)
     (report,) = tmp_path.glob("output/demo-*/report.json")
     assert json.loads(report.read_text())["user_count"] == 37
@@ -69,6 +72,26 @@ def test_run_without_arguments_runs_the_bundled_demo(prefix, tmp_path):
     demo.unlink()
     result = subprocess.run([prefix / "bin/skylease", "run"], capture_output=True, text=True)
     assert result.returncode == 2 and str(demo) in result.stderr
+
+
+def test_installed_launcher_runs_the_static_node_program(prefix, tmp_path):
+    node_program = prefix / "lib/skylease/skylease-node"
+    assert "NEEDED" not in run_command("objdump", "--private-headers", node_program)
+    result = subprocess.run([node_program, "--help"], capture_output=True, text=True)
+    assert result.returncode == 2 and "only a launcher" in result.stderr
+
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text(SHORT_SCENARIO)
+    output_directory = tmp_path / "out"
+    command = [prefix / "bin/skylease", "run", scenario, "--output", output_directory]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as launcher:
+        programs = {}
+        while launcher.poll() is None and not {"gateway-0", "controller-0"} <= programs.keys():
+            with contextlib.suppress(OSError):
+                for name, pid in find_node_processes(output_directory).items():
+                    programs[name] = Path(f"/proc/{pid}/exe").readlink()
+    assert programs["gateway-0"] == node_program
+    assert programs["controller-0"] == prefix / "bin/skylease"
 
 
 def test_example_finds_and_links_the_terminal_library(prefix, tmp_path):

@@ -6,6 +6,7 @@
 
 #include <latch>
 
+#include "core/errors.hpp"
 #include "deployment/time_window.hpp"
 #include "runtime/directories/cluster_directory.hpp"
 #include "runtime/launcher.pb.h"
@@ -128,6 +129,76 @@ TEST_F(TransportTest, UplinkLeavesTheHostWhenItIsDue) {
   sender.flush_output(departure);
   receive_datagrams(receiver, departure);
   EXPECT_THAT(take_payloads(receiver, departure), ElementsAre("request"));
+}
+
+class DeferralTest : public TransportTest {
+ protected:
+  static constexpr Envelope deferrable_uplink{host, satellite, std::nullopt, true};
+
+  void SetUp() override {
+    if (receiver.get_deferred_descriptor() < 0) GTEST_SKIP() << "the kernel cannot steer packets";
+  }
+
+  static bool is_readable(int descriptor, int timeout_ms) {
+    pollfd input{descriptor, POLLIN};
+    return ::poll(&input, 1, timeout_ms) == 1;
+  }
+
+  const RunClock clock = RunClock::from_current_time(0s);
+  Transport receiver = make_transport(satellite);
+};
+
+TEST_F(DeferralTest, DeferrableDatagramWakesNobodyAndKeepsItsOrder) {
+  Transport sender = make_transport(host);
+  sender.send_message(deferrable_uplink, "second", 2s);
+  sender.flush_output(2s);
+  ASSERT_TRUE(is_readable(receiver.get_deferred_descriptor(), 60'000));
+  EXPECT_FALSE(is_readable(receiver.get_descriptor(), 0));
+  EXPECT_TRUE(receiver.drain_deferred_socket(clock));
+  EXPECT_EQ(receiver.get_next_urgent_arrival(), infinite_time);
+
+  sender.send_message(uplink, "first", 1s);
+  sender.send_message(uplink, "third", 3s);
+  sender.flush_output(4s);
+  while (receiver.get_counters().received < 3) receive_datagrams(receiver, 4s);
+  EXPECT_THAT(take_payloads(receiver, 1h), ElementsAre("first", "second", "third"));
+  EXPECT_TRUE(receiver.can_defer(4s));
+}
+
+TEST_F(DeferralTest, DueTimeIsNotBeforeTheKernelReceivedTheDatagram) {
+  Transport sender = make_transport(host);
+  const Time send_time = clock.get_time();
+  sender.send_message(deferrable_uplink, "from a slow clock", -1s);
+  sender.flush_output(-1s);
+  ASSERT_TRUE(is_readable(receiver.get_deferred_descriptor(), 60'000));
+  receiver.drain_deferred_socket(clock);
+  const Time now = clock.get_time();
+  // Both clocks are rounded to microseconds.
+  EXPECT_THAT(receiver.take_message(now).value().due_time,
+              testing::AllOf(testing::Ge(send_time - 2us), testing::Le(now)));
+}
+
+TEST_F(DeferralTest, UrgentDatagramIsNotBundledBehindADeferrableOne) {
+  UdpSocket sender(std::move(sockets[host]));
+  sender.enable_local_bundles();
+  TransportCounters counters;
+  Authenticator authenticator(make_authentication(host), counters);
+  for (const Envelope& envelope : {deferrable_uplink, deferrable_uplink, uplink}) {
+    sender.queue_datagram(
+        {endpoints[satellite], authenticator.seal_datagram(satellite, envelope, 0s, "").value()});
+  }
+  sender.flush_datagrams();
+  receive_datagrams(receiver, 0s);
+  EXPECT_EQ(receiver.get_counters().received, 1);
+  EXPECT_EQ(receiver.get_next_urgent_arrival(), 0s);
+  ASSERT_TRUE(is_readable(receiver.get_deferred_descriptor(), 60'000));
+  receiver.drain_deferred_socket(clock);
+  EXPECT_EQ(receiver.get_counters().received, 3);
+  EXPECT_EQ(receiver.get_counters().replayed, 0);
+}
+
+TEST_F(DeferralTest, SecondSocketDoesNotOpenThePortToOtherClusters) {
+  EXPECT_THROW(bind_udp_socket(endpoints[satellite]), InputError);
 }
 
 TEST_F(TransportTest, PassesHeldDatagramsToTheLauncher) {

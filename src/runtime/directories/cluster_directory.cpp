@@ -155,14 +155,12 @@ Network ClusterDirectory::read_network(NodeAddress reader) const {
   return parse_node_network(history::read_file(get_cluster_path() / network_name), reader);
 }
 
-void ClusterDirectory::write_world(const Scenario& scenario) const {
-  const Scenario excerpt{
-      .run = scenario.run, .populations = scenario.populations, .fades = scenario.fades};
-  write_node_file(get_cluster_path() / world_name, serialize_scenario(excerpt));
+void ClusterDirectory::write_world_file(std::string_view bytes) const {
+  write_node_file(get_cluster_path() / world_name, bytes);
 }
 
-World ClusterDirectory::read_world() const {
-  return make_world(deserialize_scenario(history::read_file(get_cluster_path() / world_name)));
+std::string ClusterDirectory::read_world_file() const {
+  return history::read_file(get_cluster_path() / world_name);
 }
 
 void ClusterDirectory::write_config(wire::ClusterConfig config) const {

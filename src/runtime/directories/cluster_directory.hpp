@@ -68,6 +68,8 @@ class ClusterDirectory : public OutputDirectory {
   void remove_temporary_files() const;
 
  private:
+  void write_world_file(std::string_view bytes) const;
+  std::string read_world_file() const;
   std::filesystem::path get_credential_path(NodeAddress node) const;
 };
 

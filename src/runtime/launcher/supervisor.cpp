@@ -14,7 +14,7 @@
 #include "runtime/directories/replica_locks.hpp"
 #include "runtime/launcher/control_channel.hpp"
 #include "runtime/launcher/progress_printer.hpp"
-#include "runtime/node/node_process.hpp"
+#include "runtime/node/supervised_arguments.hpp"
 #include "runtime/system/child_process.hpp"
 
 namespace skylease::runtime {
@@ -29,8 +29,6 @@ constexpr Duration backlog_timeout = 2s;
 constexpr Duration exit_poll_interval = 10ms;
 /// Well below the control channel's message limit.
 constexpr std::size_t files_chunk_bytes = 32 << 10;
-
-Duration to_duration(const timeval& time) { return time.tv_sec * 1s + time.tv_usec * 1us; }
 
 /// An exception must not end the wait for the node's later events.
 void deliver_answer(const AnswerHandler& handler, wire::NodeAnswer answer) try {
@@ -126,11 +124,11 @@ void Supervisor::create_process(NodeAddress node, bool first_start) {
   auto [launcher_end, node_end] = ControlChannel::create_socket_pair();
   auto process = std::make_unique<Process>(io_, node, std::move(launcher_end));
   process->node_socket = std::move(node_end);
-  process->arguments = {std::string(node_command_names[to_index(node.role)]),
-                        std::filesystem::absolute(directory_.get_root()), "--index",
-                        std::to_string(node.index), "--supervised"};
-  if (first_start) process->arguments.emplace_back("--first-start");
-  if (file_source_) process->arguments.emplace_back("--receive-files");
+  process->arguments = format_supervised_arguments(
+      {.output_directory = std::filesystem::absolute(directory_.get_root()),
+       .address = node,
+       .first_start = first_start,
+       .receives_files = has_file_source()});
   ++loading_count_;
   watch_events(*(processes_[node] = std::move(process)));
   send_files(node);
@@ -149,7 +147,8 @@ void Supervisor::fork_process(Process& process) try {
   if (node.role == Role::controller || node.role == Role::terminal_host) {
     variables.emplace_back("GLIBC_TUNABLES=glibc.malloc.hugetlb=1");
   }
-  const pid_t pid = spawn_child(std::move(process.arguments), descriptors, std::move(variables));
+  const pid_t pid = spawn_child(programs_.get_program(node.role), std::move(process.arguments),
+                                descriptors, std::move(variables));
   process.pid = pid;
   process.node_socket = {};
   nodes_by_pid_[pid] = node;

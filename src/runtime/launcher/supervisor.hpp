@@ -14,6 +14,7 @@
 #include "core/node.hpp"
 #include "runtime/directories/cluster_directory.hpp"
 #include "runtime/launcher.pb.h"
+#include "runtime/launcher/node_programs.hpp"
 #include "runtime/node_key.hpp"
 #include "runtime/system/cpu_placement.hpp"
 #include "runtime/system/event_sources.hpp"
@@ -138,6 +139,7 @@ class Supervisor {
   asio::io_context& io_;
   const Network& network_;
   ClusterDirectory directory_;
+  NodePrograms programs_;
   SocketMap sockets_;
   CpuPlacement cpu_placement_;
   asio::signal_set child_exit_signal_;

@@ -28,7 +28,9 @@ std::optional<std::string> Authenticator::seal_datagram(NodeAddress next_hop,
                                                         std::string_view payload) {
   Peer* const peer = find_peer(next_hop);
   if (!peer) return std::nullopt;
-  std::string bytes = encode_datagram({envelope, peer->next_sequence++, arrival, payload});
+  std::uint64_t& sequence =
+      envelope.is_deferrable ? peer->next_deferrable_sequence : peer->next_sequence;
+  std::string bytes = encode_datagram({envelope, sequence++, arrival, payload});
   cipher_.seal_message(peer->key, bytes, header_bytes);
   return bytes;
 }
@@ -72,7 +74,8 @@ Authenticator::Peer* Authenticator::find_peer(NodeAddress address) {
   if (const auto found = peers_.find(node_key); found != peers_.end()) return &found->second;
   const std::optional<Key> key = find_pair_key(options_.credential, address);
   if (!key) return nullptr;
-  Peer peer{*key, list_secondary_pair_keys(options_.credential, address), options_.first_sequence};
+  Peer peer{*key, list_secondary_pair_keys(options_.credential, address), options_.first_sequence,
+            options_.first_sequence | deferrable_sequence_bit};
   return &peers_.emplace(node_key, std::move(peer)).first->second;
 }
 

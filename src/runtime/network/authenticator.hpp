@@ -47,7 +47,9 @@ class Authenticator {
   struct Peer {
     Key key{};
     std::vector<Key> secondary_keys;
+    /// Two counters leave no gaps for the receiver's replay filter to store.
     std::uint64_t next_sequence = 0;
+    std::uint64_t next_deferrable_sequence = 0;
     ReplayFilter replay_filter;
     /// When the peer's token bucket is full again.
     Time refill_time = Time::min();

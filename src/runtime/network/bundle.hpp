@@ -26,6 +26,15 @@ struct BundleEntryHeader {
   boost::endian::little_uint16_t size;
 };
 
+inline constexpr std::size_t first_entry_offset = sizeof bundle_marker + sizeof(BundleEntryHeader);
+
+/// A bundle for one node is deferrable if its first datagram is. All others must then be too.
+inline bool is_deferrable_packet(std::string_view packet) {
+  if (!packet.starts_with(bundle_marker)) return is_deferrable_datagram(packet);
+  return packet.size() >= first_entry_offset &&
+         is_deferrable_datagram(packet.substr(first_entry_offset));
+}
+
 inline bool fits_bundle(const BundleEntry& entry, std::string_view bundle, std::size_t max_bytes) {
   return bundle.size() + sizeof(BundleEntryHeader) + entry.bytes.size() <= max_bytes;
 }

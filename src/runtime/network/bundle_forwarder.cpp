@@ -20,10 +20,14 @@ class OpenBundles {
 
   void add_entry(const BundleRoute& route, const BundleEntry& entry) {
     OpenBundle& bundle = bundles_[{route.next_hop.ipv4_address, route.next_hop.port}];
-    if (!fits_bundle(entry, bundle.packet.bytes, route.max_packet_bytes)) send_bundle(bundle);
+    const bool is_deferrable = is_deferrable_datagram(entry.bytes);
+    const bool would_defer =
+        route.next_hop == entry.destination && bundle.is_deferrable && !is_deferrable;
+    if (would_defer || !fits_bundle(entry, bundle.packet.bytes, route.max_packet_bytes))
+      send_bundle(bundle);
     bundle.packet.destination = route.next_hop;
     append_bundle_entry(entry, bundle.packet.bytes);
-    ++bundle.entry_count;
+    if (bundle.entry_count++ == 0) bundle.is_deferrable = is_deferrable;
   }
 
   void send_bundles() {
@@ -36,6 +40,7 @@ class OpenBundles {
   struct OpenBundle {
     OutgoingDatagram packet;
     std::size_t entry_count = 0;
+    bool is_deferrable = false;  ///< Its first entry is.
   };
 
   /// A single datagram goes directly to its node, so one of the largest size still fits a packet.

@@ -20,6 +20,7 @@ struct Header {
   boost::endian::little_int64_t arrival_us;
 };
 static_assert(sizeof(Header) == header_bytes);
+static_assert(offsetof(Header, arrival_us) - 1 == deferrable_byte_offset);
 
 }  // namespace
 
@@ -51,6 +52,7 @@ std::optional<Datagram> decode_datagram(std::string_view bytes) {
                     Time(header.arrival_us.value()),
                     bytes.substr(header_bytes)};
   if (header.gateway != no_gateway) datagram.envelope.gateway = to_id<GatewayId>(header.gateway);
+  datagram.envelope.is_deferrable = (datagram.sequence & deferrable_sequence_bit) != 0;
   return datagram;
 }
 

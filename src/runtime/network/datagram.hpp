@@ -15,6 +15,16 @@ inline constexpr std::size_t header_bytes = 28;
 inline constexpr std::size_t max_datagram_bytes = header_bytes + max_payload_bytes + trailer_bytes;
 static_assert(max_datagram_bytes <= 1500 - 20 - 8, "a datagram must fit the MTU over IPv4");
 
+/// Set in the sequence number of a deferrable datagram, where older programs ignore it.
+inline constexpr std::uint64_t deferrable_sequence_bit = std::uint64_t{1} << 63;
+/// Of the header's byte whose highest bit is `deferrable_sequence_bit`.
+inline constexpr std::size_t deferrable_byte_offset = 19;
+
+/// Reads the header, without authenticating it.
+inline bool is_deferrable_datagram(std::string_view bytes) {
+  return bytes.size() >= header_bytes && (bytes[deferrable_byte_offset] & 0x80) != 0;
+}
+
 struct Datagram {
   Envelope envelope;
   std::uint64_t sequence = 0;  ///< Unique for one hop's sender and receiver.

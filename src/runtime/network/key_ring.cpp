@@ -109,14 +109,4 @@ bool KeyRing::follow_phase(const wire::SpecificationPart& part, Time now) {
   return entries_ != previous;
 }
 
-void load_token_keys(const wire::Credential& credential, Node& node) {
-  if (credential.token_key().empty()) return;
-  constexpr const char* description = "a token key that the launcher wrote";
-  std::vector<SecondaryTokenKey> secondary_keys;
-  for (const wire::SecondaryTokenKey& entry : credential.secondary_token_keys()) {
-    secondary_keys.push_back({parse_key(entry.key(), description), entry.end_epoch()});
-  }
-  node.set_token_keys(parse_key(credential.token_key(), description), secondary_keys);
-}
-
 }  // namespace skylease::runtime

@@ -52,7 +52,4 @@ class KeyRing {
   wire::SpecificationPart phase_;
 };
 
-/// Gives `node` the token keys of `credential`, if it has any.
-void load_token_keys(const wire::Credential& credential, Node& node);
-
 }  // namespace skylease::runtime

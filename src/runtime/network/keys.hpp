@@ -9,7 +9,7 @@
 #include <string>
 #include <string_view>
 
-#include "core/identifiers.hpp"
+#include "core/node.hpp"
 #include "runtime/cluster.pb.h"
 
 namespace skylease::runtime {
@@ -39,5 +39,8 @@ std::vector<Key> list_secondary_pair_keys(const wire::Credential& credential, No
 constexpr bool holds_token_key(Role role) {
   return role == Role::controller || role == Role::access_node;
 }
+
+/// Gives `node` the token keys of `credential`, if it has any.
+void load_token_keys(const wire::Credential& credential, Node& node);
 
 }  // namespace skylease::runtime

@@ -22,6 +22,10 @@ constexpr Duration max_gateway_delay = 100ms;
 /// Sending this much takes about 10 ms, for which a heartbeat can wait.
 constexpr std::size_t max_unsent_bytes = 2 << 20;
 
+constexpr int max_batch_count = 32;
+/// A sandbox can accept the steering program and ignore it.
+constexpr Duration missteering_duration = 10s;
+
 /// Moves the delay of the hop after a gateway to the hop before it. The total is unchanged.
 Duration get_relay_adjustment(const Envelope& envelope, NodeAddress sender) {
   if (!envelope.gateway) return Duration::zero();
@@ -58,6 +62,7 @@ Transport::Transport(const Network& network, UdpSocket socket, Options options)
       impairments_(network, address_, generate_seed()) {
   if (address_.role == Role::controller)
     socket_.set_sender_thread(sender_thread_.emplace(max_unsent_bytes));
+  if (address_.role == Role::access_node) socket_.open_deferred_socket();
   if (options.config.forwarder_port() != 0) {
     socket_.set_forwarder(
         {INADDR_LOOPBACK, static_cast<std::uint16_t>(options.config.forwarder_port())});
@@ -104,7 +109,8 @@ void Transport::dispatch_datagram(OutgoingDatagram datagram, Time arrival, Time 
     held.set_port(datagram.destination.port);
     held.set_datagram(std::move(datagram.bytes));
     launcher_->send_message(event);
-  } else if (waits_at_sender(address_.role, arrival - now)) {
+  } else if (waits_at_sender(address_.role, arrival - now) &&
+             !is_deferrable_datagram(datagram.bytes)) {
     departures_.push_item(arrival, std::move(datagram));
   } else {
     socket_.queue_datagram(std::move(datagram));
@@ -118,7 +124,6 @@ void Transport::flush_output(Time now) {
 }
 
 bool Transport::drain_socket(Time now) {
-  constexpr int max_batch_count = 32;
   for (int batch_index = 0; batch_index < max_batch_count; ++batch_index) {
     const UdpSocket::Batch batch = socket_.receive_batch();
     for (const std::string_view packet : batch) {
@@ -129,33 +134,61 @@ bool Transport::drain_socket(Time now) {
   return false;
 }
 
-void Transport::receive_datagram(std::string_view bytes, Time now) {
+bool Transport::drain_deferred_socket(const RunClock& clock) {
+  if (get_deferred_descriptor() < 0) return true;
+  for (int batch_index = 0; batch_index < max_batch_count; ++batch_index) {
+    const Time start = clock.get_time();
+    const UdpSocket::DeferredBatch batch = socket_.receive_deferred_batch();
+    const Time now = clock.get_time();
+    for (const UdpSocket::DeferredPacket& packet : batch) {
+      // A time that is too early would make a clock sample wrong, and a late one only imprecise.
+      const Time stamp = now - packet.age;
+      const Time receive_time = stamp < deferred_socket_empty_time_ ? now : std::min(stamp, now);
+      visit_datagrams(packet.bytes, [&](std::string_view bytes) {
+        if (receive_datagram(bytes, receive_time)) missteering_end_ = now + missteering_duration;
+      });
+    }
+    if (batch.size() < UdpSocket::batch_size) {
+      deferred_socket_empty_time_ = start;
+      return true;
+    }
+  }
+  return false;
+}
+
+bool Transport::receive_datagram(std::string_view bytes, Time receive_time) {
   ++counters_.received;
-  const std::optional<Datagram> datagram = authenticator_.open_datagram(bytes, now);
-  if (!datagram) return;
+  const std::optional<Datagram> datagram = authenticator_.open_datagram(bytes, receive_time);
+  if (!datagram) return false;
   const std::uint32_t source = to_filter_key(datagram->envelope.source);
   if (get_arrival_queue(datagram->envelope).size() < max_queued_messages &&
       queued_counts_by_source_[source] < max_queued_messages_per_source) {
-    queue_arrival(*datagram, datagram->arrival, /*is_replayed=*/false);
+    const Time min_arrival = is_deferrable(datagram->envelope) ? receive_time : Time::min();
+    queue_arrival(*datagram, std::max(datagram->arrival, min_arrival), /*is_replayed=*/false);
   } else {
     ++counters_.queue_drops;
   }
+  return !datagram->envelope.is_deferrable;
 }
 
 DelayQueue<ReceivedMessage>& Transport::get_arrival_queue(const Envelope& envelope) {
+  if (is_deferrable(envelope)) return deferrable_arrivals_;
   return has_input_priority(address_.role, envelope) ? priority_arrivals_ : arrivals_;
 }
 
 void Transport::queue_arrival(const Datagram& datagram, Time arrival, bool is_replayed) {
   ++queued_counts_by_source_[to_filter_key(datagram.envelope.source)];
   get_arrival_queue(datagram.envelope)
-      .push_item(arrival, {datagram.envelope, std::string(datagram.payload), is_replayed});
+      .push_item(arrival, {datagram.envelope, std::string(datagram.payload), is_replayed, arrival});
 }
 
 std::optional<ReceivedMessage> Transport::take_message(Time now) {
   while (get_next_arrival() <= now) {
     ReceivedMessage message =
-        (priority_arrivals_.get_next_time() <= now ? priority_arrivals_ : arrivals_).pop_item();
+        (priority_arrivals_.get_next_time() <= now                          ? priority_arrivals_
+         : deferrable_arrivals_.get_next_time() < arrivals_.get_next_time() ? deferrable_arrivals_
+                                                                            : arrivals_)
+            .pop_item();
     --queued_counts_by_source_[to_filter_key(message.envelope.source)];
     if (message.is_replayed) return message;
     if (impairments_.is_cut_on_arrival(message.envelope)) {

@@ -10,6 +10,7 @@
 #include "runtime/network/authenticator.hpp"
 #include "runtime/network/delay_queue.hpp"
 #include "runtime/network/udp_socket.hpp"
+#include "runtime/system/run_clock.hpp"
 
 namespace skylease::runtime {
 
@@ -17,6 +18,8 @@ struct ReceivedMessage {
   Envelope envelope;
   std::string payload;
   bool is_replayed = false;
+  /// When a deferrable message would have been delivered to a node that did not defer it.
+  Time due_time{};
 };
 
 /// One node's authenticated datagram service, with injected delay, loss and cuts. All times are
@@ -24,7 +27,7 @@ struct ReceivedMessage {
 ///
 /// A datagram is normally sent at once and waits for its arrival time at the receiver, so it
 /// outlives its sender. Access nodes are the exception: they receive only datagrams that are due,
-/// which saves each of them one wake-up per datagram.
+/// which saves each of them one wake-up per datagram, or deferrable, which wake them not at all.
 class Transport {
  public:
   static constexpr std::size_t max_queued_messages = 65'536;
@@ -43,6 +46,12 @@ class Transport {
   Transport& operator=(const Transport&) = delete;
 
   int get_descriptor() const { return socket_.get_descriptor(); }
+  /// Returns -1 unless deferrable datagrams have a socket of their own.
+  int get_deferred_descriptor() const { return socket_.get_deferred_descriptor(); }
+  /// False for some time after that socket has had a datagram that was not deferrable.
+  bool can_defer(Time now) const {
+    return get_deferred_descriptor() >= 0 && now >= missteering_end_;
+  }
   void update_peers(const wire::ClusterConfig& config, wire::Credential credential);
   void set_conditions(const wire::NodeConditions& conditions) {
     impairments_.set_conditions(conditions);
@@ -56,11 +65,16 @@ class Transport {
   /// Moves a bounded number of datagrams from the socket to the queue. Returns true if the socket
   /// is empty afterwards.
   bool drain_socket(Time now);
+  /// The same for the socket of deferrable datagrams.
+  bool drain_deferred_socket(const RunClock& clock);
   /// Returns the next message whose arrival time is at most `now`. A controller gets those of
   /// controllers and gateways first. A new leader's lease reports would otherwise delay votes and
   /// acknowledgements beyond the election timeout.
   std::optional<ReceivedMessage> take_message(Time now);
   Time get_next_arrival() const {
+    return std::min(get_next_urgent_arrival(), deferrable_arrivals_.get_next_time());
+  }
+  Time get_next_urgent_arrival() const {
     return std::min(arrivals_.get_next_time(), priority_arrivals_.get_next_time());
   }
   /// Queues again the captured messages that were delivered during `window`.
@@ -69,8 +83,13 @@ class Transport {
   TransportCounters get_counters() const;
 
  private:
+  /// A gateway only forwards the flag.
+  bool is_deferrable(const Envelope& envelope) const {
+    return envelope.is_deferrable && address_.role == Role::access_node;
+  }
   void dispatch_datagram(OutgoingDatagram datagram, Time arrival, Time now);
-  void receive_datagram(std::string_view bytes, Time now);
+  /// Returns true if the datagram is authentic and not deferrable.
+  bool receive_datagram(std::string_view bytes, Time receive_time);
   DelayQueue<ReceivedMessage>& get_arrival_queue(const Envelope& envelope);
   void queue_arrival(const Datagram& datagram, Time arrival, bool is_replayed);
   void flush_captures();
@@ -90,6 +109,9 @@ class Transport {
   DelayQueue<OutgoingDatagram> departures_;
   DelayQueue<ReceivedMessage> arrivals_;
   DelayQueue<ReceivedMessage> priority_arrivals_;
+  DelayQueue<ReceivedMessage> deferrable_arrivals_;
+  Time deferred_socket_empty_time_ = Time::min();
+  Time missteering_end_ = Time::min();
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> queued_counts_by_source_;
   std::string unwritten_captures_;
 };

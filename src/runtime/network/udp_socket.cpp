@@ -2,8 +2,10 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <linux/filter.h>
 #include <linux/sock_diag.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 
 #include <array>
 #include <cstring>
@@ -18,8 +20,49 @@ namespace {
 /// A limit, not an allocation. The kernel caps it at `net.core.rmem_max` and `wmem_max`.
 constexpr int socket_buffer_bytes = 16 << 20;
 
+template <typename Value>
+int set_option(const FileDescriptor& socket, int option, const Value& value) {
+  return ::setsockopt(socket.get(), SOL_SOCKET, option, &value, sizeof value);
+}
+
 sockaddr_in to_socket_address(Endpoint endpoint) {
   return {AF_INET, htons(endpoint.port), {htonl(endpoint.ipv4_address)}};
+}
+
+FileDescriptor create_socket() {
+  FileDescriptor socket(
+      check_system_call(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+  for (const int option : {SO_RCVBUF, SO_SNDBUF})
+    check_system_call(set_option(socket, option, socket_buffer_bytes), "setsockopt");
+  return socket;
+}
+
+int bind_socket(const FileDescriptor& socket, Endpoint endpoint) {
+  const sockaddr_in address = to_socket_address(endpoint);
+  return ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
+}
+
+/// Makes the kernel pass deferrable packets to the second socket of the port, and others to the
+/// first. The program computes `is_deferrable_packet`.
+int attach_steering_program(const FileDescriptor& socket) {
+  std::array<sock_filter, 7> instructions{{
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<unsigned char>(bundle_marker), 2, 0),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, deferrable_byte_offset),
+      BPF_STMT(BPF_JMP | BPF_JA, 1),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, first_entry_offset + deferrable_byte_offset),
+      BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 7),
+      BPF_STMT(BPF_RET | BPF_A, 0),
+  }};
+  return set_option(socket, SO_ATTACH_REUSEPORT_CBPF,
+                    sock_fprog{instructions.size(), instructions.data()});
+}
+
+/// A timestamp is from the kernel's wall clock, which a preloaded library does not shift.
+Duration read_kernel_wall_clock() {
+  timeval time{};
+  ::syscall(SYS_gettimeofday, &time, nullptr);
+  return to_duration(time);
 }
 
 /// Returns the number of packets that the kernel did not accept.
@@ -55,15 +98,8 @@ std::string to_string(Endpoint endpoint) {
 }
 
 FileDescriptor bind_udp_socket(Endpoint endpoint) {
-  FileDescriptor socket(
-      check_system_call(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
-  for (const int option : {SO_RCVBUF, SO_SNDBUF}) {
-    check_system_call(::setsockopt(socket.get(), SOL_SOCKET, option, &socket_buffer_bytes,
-                                   sizeof socket_buffer_bytes),
-                      "setsockopt");
-  }
-  const sockaddr_in address = to_socket_address(endpoint);
-  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) < 0) {
+  FileDescriptor socket = create_socket();
+  if (bind_socket(socket, endpoint) < 0) {
     const char* const reason = std::strerror(errno);
     throw InputError(fmt::format("cannot bind UDP endpoint {}: {}", to_string(endpoint), reason));
   }
@@ -78,6 +114,15 @@ Endpoint get_local_endpoint(const FileDescriptor& socket) {
   return {ntohl(address.sin_addr.s_addr), ntohs(address.sin_port)};
 }
 
+struct UdpSocket::TimestampBuffer {
+  struct {
+    std::size_t cmsg_len;
+    int cmsg_level;
+    int cmsg_type;
+  } header;  ///< A `cmsghdr`, without its flexible array.
+  timeval time;
+};
+
 // The buffer is not initialised, so a node without bursts never touches most of its pages.
 UdpSocket::UdpSocket(FileDescriptor socket, std::size_t max_received_bytes)
     : socket_(std::move(socket)),
@@ -85,18 +130,50 @@ UdpSocket::UdpSocket(FileDescriptor socket, std::size_t max_received_bytes)
       own_ipv4_address_(get_local_endpoint(socket_).ipv4_address),
       receive_buffer_(std::make_unique_for_overwrite<char[]>(batch_size * slot_bytes_)) {}
 
-UdpSocket::Batch UdpSocket::receive_batch() {
+// The first socket was bound without SO_REUSEPORT, so no other cluster can have the port too.
+void UdpSocket::open_deferred_socket() {
+  FileDescriptor socket = create_socket();
+  if (set_option(socket_, SO_REUSEPORT, 1) == 0 && set_option(socket, SO_REUSEPORT, 1) == 0 &&
+      set_option(socket, SO_TIMESTAMP, 1) == 0 &&
+      bind_socket(socket, get_local_endpoint(socket_)) == 0 &&
+      attach_steering_program(socket) == 0) {
+    deferred_socket_ = std::move(socket);
+  }
+}
+
+UdpSocket::Batch UdpSocket::receive_packets(const FileDescriptor& socket,
+                                            std::span<TimestampBuffer> timestamps) {
   std::array<iovec, batch_size> slots;
   std::array<mmsghdr, batch_size> headers;
   for (std::size_t index = 0; index < batch_size; ++index) {
     slots[index] = {&receive_buffer_[index * slot_bytes_], slot_bytes_};
     headers[index] = {.msg_hdr = {.msg_iov = &slots[index], .msg_iovlen = 1}};
+    if (timestamps.empty()) continue;
+    timestamps[index].header.cmsg_type = 0;
+    headers[index].msg_hdr.msg_control = &timestamps[index];
+    headers[index].msg_hdr.msg_controllen = sizeof(TimestampBuffer);
   }
-  const int count = ::recvmmsg(socket_.get(), headers.data(), batch_size, MSG_DONTWAIT, nullptr);
+  const int count = ::recvmmsg(socket.get(), headers.data(), batch_size, MSG_DONTWAIT, nullptr);
   if (count < 0 && errno != EAGAIN) check_system_call(count, "recvmmsg");
   Batch batch;
   for (int index = 0; index < count; ++index) {
     batch.emplace_back(&receive_buffer_[index * slot_bytes_], headers[index].msg_len);
+  }
+  return batch;
+}
+
+UdpSocket::Batch UdpSocket::receive_batch() { return receive_packets(socket_, {}); }
+
+UdpSocket::DeferredBatch UdpSocket::receive_deferred_batch() {
+  static_assert(sizeof(TimestampBuffer) == CMSG_SPACE(sizeof(timeval)));
+  std::array<TimestampBuffer, batch_size> timestamps;
+  const Batch packets = receive_packets(deferred_socket_, timestamps);
+  const Duration now = packets.empty() ? 0us : read_kernel_wall_clock();
+  DeferredBatch batch;
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    const bool has_timestamp = timestamps[index].header.cmsg_type == SCM_TIMESTAMP;
+    batch.push_back(
+        {packets[index], has_timestamp ? now - to_duration(timestamps[index].time) : 0us});
   }
   return batch;
 }
@@ -117,10 +194,10 @@ bool UdpSocket::try_extend_packet(const OutgoingDatagram& datagram) {
   const auto packet =
       std::ranges::find(packets, datagram.destination, &OutgoingDatagram::destination);
   if (packet == packets.end()) return false;
+  if (is_deferrable_packet(packet->bytes) && !is_deferrable_datagram(datagram.bytes)) return false;
   const BundleEntry entry{datagram.destination, datagram.bytes};
   const bool is_bundle = packet->bytes.starts_with(bundle_marker);
-  const std::size_t conversion_bytes =
-      is_bundle ? 0 : sizeof bundle_marker + sizeof(BundleEntryHeader);
+  const std::size_t conversion_bytes = is_bundle ? 0 : first_entry_offset;
   if (!fits_bundle(entry, packet->bytes, max_datagram_bytes - conversion_bytes)) return false;
   if (!is_bundle) {
     const std::string first_bytes = std::exchange(packet->bytes, {});
@@ -162,11 +239,15 @@ void UdpSocket::send_packets() {
 }
 
 std::uint32_t UdpSocket::read_drop_count() const {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
-  socklen_t size = sizeof values;
-  // Sandboxed kernels lack this option; the count is then 0.
-  ::getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
-  return values[SK_MEMINFO_DROPS];
+  std::uint32_t drop_count = 0;
+  for (const int descriptor : {socket_.get(), deferred_socket_.get()}) {
+    std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
+    socklen_t size = sizeof values;
+    // Sandboxed kernels lack this option; the count is then 0.
+    ::getsockopt(descriptor, SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+    drop_count += values[SK_MEMINFO_DROPS];
+  }
+  return drop_count;
 }
 
 }  // namespace skylease::runtime

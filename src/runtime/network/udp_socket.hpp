@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <list>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -38,6 +39,11 @@ class UdpSocket {
  public:
   static constexpr std::size_t batch_size = 32;
   using Batch = boost::container::static_vector<std::string_view, batch_size>;
+  struct DeferredPacket {
+    std::string_view bytes;
+    Duration age{};  ///< Since the kernel received it. A step of the wall clock distorts this.
+  };
+  using DeferredBatch = boost::container::static_vector<DeferredPacket, batch_size>;
 
   explicit UdpSocket(FileDescriptor socket, std::size_t max_received_bytes = max_datagram_bytes);
 
@@ -50,11 +56,19 @@ class UdpSocket {
   /// finish its tasks before this socket is destroyed or moved.
   void set_sender_thread(TaskThread& thread) { sender_thread_ = &thread; }
 
+  /// From now on, deferrable packets go to a second socket with the same port, if the kernel can
+  /// steer them. They then do not wake a process that waits for the first.
+  void open_deferred_socket();
+
   int get_descriptor() const { return socket_.get(); }
+  /// Returns -1 without a second socket.
+  int get_deferred_descriptor() const { return deferred_socket_.get(); }
 
   /// The result is valid until the next call. Fewer than `batch_size` datagrams mean that the
   /// socket is empty. An oversized datagram is truncated to `max_datagram_bytes + 1`.
   Batch receive_batch();
+  /// The same for the second socket, with the same buffer.
+  DeferredBatch receive_deferred_batch();
   /// Sends when a batch is full.
   void queue_datagram(OutgoingDatagram datagram);
   void flush_datagrams();
@@ -70,6 +84,9 @@ class UdpSocket {
     std::size_t error_count = 0;
   };
 
+  struct TimestampBuffer;
+
+  Batch receive_packets(const FileDescriptor& socket, std::span<TimestampBuffer> timestamps);
   void queue_packet(OutgoingDatagram packet);
   void queue_bundle();
   /// Adds `datagram` to the last queued packet for its destination, if there is one with room.
@@ -77,6 +94,7 @@ class UdpSocket {
   void send_packets();
 
   FileDescriptor socket_;
+  FileDescriptor deferred_socket_;
   std::size_t slot_bytes_;
   std::uint32_t own_ipv4_address_;
   bool has_local_bundles_ = false;

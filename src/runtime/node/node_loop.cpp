@@ -7,18 +7,12 @@
 
 #include <array>
 #include <csignal>
-#include <ranges>
 
 #include "access_node/access_node.hpp"
-#include "api_agent/api_agent.hpp"
-#include "controller/controller.hpp"
 #include "core/errors.hpp"
 #include "deployment/event_order.hpp"
 #include "history/timer_lag.hpp"
-#include "registry/registry_node.hpp"
-#include "runtime/node/replica_control.hpp"
 #include "runtime/system/child_process.hpp"
-#include "terminal_host/terminal_host.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -57,22 +51,6 @@ wire::BeamRanges read_beam_ranges(const BeamInspector& inspector, BeamIndex beam
     }
   }
   return ranges;
-}
-
-/// A query can come from another machine.
-void add_shortfalls(const Node& node, wire::NodeAnswer& answer) {
-  constexpr int max_shortfall_count = 32;
-  const std::optional<std::vector<Shortfall>> shortfalls =
-      dynamic_cast<const registry::RegistryNode&>(node).list_shortfalls();
-  (*answer.mutable_metrics())["shortfalls_known"] = shortfalls.has_value();
-  if (!shortfalls) return;
-  for (const Shortfall& shortfall : *shortfalls | std::views::take(max_shortfall_count)) {
-    wire::Shortfall& row = *answer.add_shortfalls();
-    row.set_tile(to_index(shortfall.tile));
-    row.set_epoch(shortfall.epoch);
-    row.set_excess_count(shortfall.round_excess_count());
-    row.set_minimum_count(shortfall.minimum_count);
-  }
 }
 
 bool can_answer_query(Role role, const wire::NodeQuery& query) {
@@ -131,7 +109,15 @@ void NodeLoop::run_node(Node& node) {
     }
     const Readiness ready = wait_for_events(node);
     if (ready.signal) handle_signal();
-    if (ready.launcher) handle_commands(node);
+    if (ready.launcher) {
+      // A command must not overtake the messages that were deferred before it.
+      if (resources_.role == Role::access_node && !ready.is_outdated) {
+        drain_sockets(ready, get_record_time());
+        deliver_messages(node, get_record_time());
+      }
+      handle_commands(node);
+      min_delivery_time_ = get_record_time();
+    }
     if (ready.disk) {
       for (const WriteResult& result : resources_.disk->take_results()) {
         node.handle_write_result(result.id, result.succeeded);
@@ -139,8 +125,7 @@ void NodeLoop::run_node(Node& node) {
     }
 
     const Time drain_time = get_record_time();
-    const bool is_socket_empty = !ready.socket || transport.drain_socket(drain_time);
-    if (is_socket_empty) socket_empty_time_ = drain_time;
+    const bool is_socket_empty = drain_sockets(ready, drain_time);
     deliver_messages(node, get_record_time());
 
     const Time now = get_record_time();
@@ -154,8 +139,8 @@ void NodeLoop::run_node(Node& node) {
       if (resources_.role == Role::access_node) trim_heap_if_due(node, now);
     }
     if (resources_.writes_checkpoints && resources_.history.is_checkpoint_due(now)) {
-      resources_.history.write_checkpoint(
-          now, [&] { dynamic_cast<TerminalHost&>(node).record_closing_rows(); });
+      resources_.history.write_checkpoint(now,
+                                          [&] { resources_.adapter.record_closing_rows(node); });
     }
   }
   stop_node(node);
@@ -171,11 +156,13 @@ NodeLoop::Readiness NodeLoop::wait_for_events(const Node& node) {
   const Time node_time = now + clock_offset_;
   const Duration batch_interval = get_batch_interval(resources_.role);
   const Duration departure_interval = resources_.role == Role::gateway ? batch_interval : 1ms;
-  const Time transport_time =
-      std::min(round_up_time(transport.get_next_arrival(), batch_interval),
-               round_up_time(transport.get_next_departure(), departure_interval));
   Duration timeout =
       std::clamp(node.get_next_timer(), node_time, node_time + max_sleep) - node_time;
+  const bool defers = timeout <= epoch_duration && transport.can_defer(now);
+  const Time arrival = defers ? transport.get_next_urgent_arrival() : transport.get_next_arrival();
+  const Time transport_time =
+      std::min(round_up_time(arrival, batch_interval),
+               round_up_time(transport.get_next_departure(), departure_interval));
   timeout = std::clamp(transport_time, now, now + timeout) - now;
   if (is_rotating) timeout = std::min(timeout, rotation_poll_interval);
   const bool polls_socket =
@@ -190,16 +177,19 @@ NodeLoop::Readiness NodeLoop::wait_for_events(const Node& node) {
   const bool watches_socket = !polls_socket && timeout > batch_interval;
   const short launcher_events =
       launcher && launcher->get_unsent_count() > 0 ? POLLIN | POLLOUT : POLLIN;
-  std::array<pollfd, 4> descriptors{{
+  std::array<pollfd, 5> descriptors{{
       {watches_socket ? transport.get_descriptor() : -1, POLLIN},
       {resources_.signal_descriptor, POLLIN},
       {resources_.disk ? resources_.disk->get_descriptor() : -1, POLLIN},
       {launcher ? launcher->get_descriptor() : -1, launcher_events},
+      {watches_socket && !defers ? transport.get_deferred_descriptor() : -1, POLLIN},
   }};
   const timespec interval{timeout / 1s, timeout % 1s / 1ns};
   const int result = ::ppoll(descriptors.data(), descriptors.size(), &interval, nullptr);
   if (result < 0 && errno != EINTR) check_system_call(result, "ppoll");
   ++iteration_count_;
+  min_delivery_time_ = now;
+  wait_end_ = now + timeout;
 
   const Duration elapsed = get_record_time() - now;
   if (elapsed > timeout + shortage_wake_up_latency)
@@ -210,7 +200,16 @@ NodeLoop::Readiness NodeLoop::wait_for_events(const Node& node) {
   return {.socket = !watches_socket || is_outdated || descriptors[0].revents != 0,
           .signal = descriptors[1].revents != 0,
           .disk = descriptors[2].revents != 0,
-          .launcher = descriptors[3].revents != 0};
+          .launcher = descriptors[3].revents != 0,
+          .is_outdated = is_outdated};
+}
+
+bool NodeLoop::drain_sockets(const Readiness& ready, Time now) {
+  const bool is_first_empty = !ready.socket || resources_.transport.drain_socket(now);
+  const bool are_empty =
+      resources_.transport.drain_deferred_socket(resources_.clock) && is_first_empty;
+  if (are_empty) socket_empty_time_ = now;
+  return are_empty;
 }
 
 // An arrival time is from the sender's clock, so it must not move `input_time_` back.
@@ -222,9 +221,16 @@ void NodeLoop::advance_input_time() {
 void NodeLoop::deliver_messages(Node& node, Time now) {
   advance_input_time();
   while (const std::optional<ReceivedMessage> message = resources_.transport.take_message(now)) {
+    // Only the intended wait is hidden from the node, so that it still notices a stall.
+    if (message->envelope.is_deferrable && resources_.role == Role::access_node) {
+      deferral_ =
+          std::max(std::min(wait_end_, now) - std::max(message->due_time, min_delivery_time_), 0us);
+    }
     node.handle_message(message->envelope, message->payload);
     advance_input_time();
-    if (get_record_time() - now >= delivery_slice) return;
+    const Time end = get_record_time();
+    min_delivery_time_ = end - std::exchange(deferral_, 0us);
+    if (end - now >= delivery_slice) return;
   }
 }
 
@@ -254,8 +260,11 @@ void NodeLoop::handle_commands(Node& node) {
   wire::LauncherCommand command;
   // The launcher takes the next answer to mean that the previous record file is complete.
   while (!resources_.history.is_rotating() && launcher.receive_message(command)) {
-    if (command.has_control()) {
-      apply_control(node, command.control());
+    if (command.control().has_set_conditions()) {
+      set_conditions(command.control().set_conditions());
+      node.set_draining(is_draining_);
+    } else if (command.control().has_replay()) {
+      resources_.transport.replay_messages(command.control().replay(), get_record_time());
     } else if (command.has_next_history_path()) {
       rotate_history(node, command.next_history_path());
     } else if (command.has_files_chunk()) {
@@ -269,8 +278,8 @@ void NodeLoop::handle_commands(Node& node) {
       node.handle_network_change();
     } else if (command.reload_keys()) {
       resources_.reload_peers(node);
-    } else if (command.has_force_recovery()) {
-      force_recovery(node, command.force_recovery());
+    } else if (command.has_control() || command.has_force_recovery()) {
+      resources_.adapter.handle_command(node, command);
     } else {
       handle_query(node, command.query(), command.query_id());
     }
@@ -278,26 +287,14 @@ void NodeLoop::handle_commands(Node& node) {
   if (launcher.is_closed()) is_stopping_ = true;
 }
 
-void NodeLoop::apply_control(Node& node, const wire::NodeControl& control) {
-  if (control.has_set_conditions()) {
-    set_conditions(control.set_conditions());
-    node.set_draining(is_draining_);
-  } else if (control.has_replay()) {
-    resources_.transport.replay_messages(control.replay(), get_record_time());
-  } else {
-    dynamic_cast<TerminalHost&>(node).repeat_requests(control.repeat_requests());
-  }
-}
-
 void NodeLoop::rotate_history(Node& node, const std::filesystem::path& path) {
   HistoryWriter& writer = resources_.history.get_writer();
-  auto* const host = dynamic_cast<TerminalHost*>(&node);
-  if (host == nullptr) return resources_.history.rotate_file(path);
+  if (resources_.role != Role::terminal_host) return resources_.history.rotate_file(path);
   const Time start = get_record_time();
   writer.add_marker(history::BlockType::closing_marker);
-  host->record_closing_rows();
+  resources_.adapter.record_closing_rows(node);
   resources_.history.rotate_file(path);
-  host->record_opening_rows();
+  resources_.adapter.record_opening_rows(node);
   writer.add_marker(history::BlockType::opening_marker);
   spdlog::info("rotated the history in {:.1f} ms", (get_record_time() - start) / 1.0ms);
 }
@@ -311,40 +308,19 @@ void NodeLoop::set_conditions(const wire::NodeConditions& conditions) {
 }
 
 void NodeLoop::handle_query(Node& node, const wire::NodeQuery& query, std::uint64_t query_id) {
-  wire::NodeEvent event;
-  event.set_query_id(query_id);
-  if (!can_answer_query(resources_.role, query)) {
-    event.mutable_answer();
-    return resources_.launcher->send_message(event);
-  }
-  if (query.has_specification()) {
-    return dynamic_cast<ApiAgent&>(node).forward_specification_call(
-        query.specification(), [this, event](const std::string& reply) mutable {
-          event.mutable_answer()->set_specification(reply);
-          resources_.launcher->send_message(event);
-        });
-  }
-  if (!query.has_host()) {
-    *event.mutable_answer() = answer_query(node, query);
-    return resources_.launcher->send_message(event);
-  }
-  auto send_answer = [this, event](wire::HostAnswer answer) mutable {
-    *event.mutable_answer()->mutable_host() = std::move(answer);
+  const auto send_answer = [this, query_id](wire::NodeAnswer answer) {
+    wire::NodeEvent event;
+    event.set_query_id(query_id);
+    *event.mutable_answer() = std::move(answer);
     resources_.launcher->send_message(event);
   };
-  if (auto* const agent = dynamic_cast<ApiAgent*>(&node))
-    return agent->handle_query(query.host(), std::move(send_answer));
-  dynamic_cast<TerminalHost&>(node).handle_query(query.host(), std::move(send_answer));
+  if (!can_answer_query(resources_.role, query)) return send_answer({});
+  if (!resources_.adapter.handle_query(node, query, send_answer))
+    send_answer(answer_query(node, query));
 }
 
 wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query) const {
   wire::NodeAnswer answer;
-  if (query.has_layout()) *answer.mutable_layout() = query_layout(node, query.layout());
-  if (query.has_ledger()) {
-    if (auto ledger = answer_ledger_query(node, query.ledger()))
-      *answer.mutable_ledger() = std::move(*ledger);
-  }
-  if (query.has_layout() || query.has_ledger()) return answer;
   if (const auto* const inspector = dynamic_cast<const BeamInspector*>(&node)) {
     for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
       answer.add_occupied_units(inspector->get_occupied_unit_count(beam));
@@ -358,16 +334,7 @@ wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query
       return answer;
     }
   }
-  if (query.has_population_index()) {
-    const std::vector<std::uint32_t> user_counts =
-        dynamic_cast<const TerminalHost&>(node).count_min_rate_users(query.population_index());
-    for (std::uint32_t index = 0; index < user_counts.size(); ++index) {
-      if (user_counts[index] > 0) (*answer.mutable_user_counts())[index] = user_counts[index];
-    }
-    return answer;
-  }
-  if (is_replica(resources_.role)) answer.set_status(describe_status(node));
-  if (resources_.role == Role::registry) add_shortfalls(node, answer);
+  resources_.adapter.add_status(node, answer);
   Metrics metrics = node.get_metrics();
   metrics.merge(resources_.transport.get_counters().to_metrics());
   metrics["cpu_seconds_total"] = to_seconds(read_cpu_time(::getpid()));
@@ -383,9 +350,7 @@ wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query
 void NodeLoop::stop_node(Node& node) {
   wire::NodeEvent event;
   *event.mutable_final_metrics() = answer_query(node, {});
-  if (const auto audit = resources_.role == Role::controller ? audit_leader(node) : std::nullopt) {
-    for (const LedgerRecord& row : audit->rows) resources_.history.get_writer().add_record(row);
-  }
+  resources_.adapter.record_audit(node, resources_.history.get_writer());
   node.handle_stop();
   resources_.history.close_file();
 

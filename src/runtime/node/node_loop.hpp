@@ -10,6 +10,7 @@
 #include "runtime/network/transport.hpp"
 #include "runtime/node/disk_writer.hpp"
 #include "runtime/node/history_recorder.hpp"
+#include "runtime/node/role_adapter.hpp"
 #include "runtime/system/machine_load.hpp"
 #include "runtime/system/run_clock.hpp"
 
@@ -20,6 +21,7 @@ class NodeLoop final : public NodeContext {
  public:
   struct Resources {
     Role role;
+    RoleAdapter& adapter;
     const Network& network;
     RunClock clock;
     Transport& transport;
@@ -38,9 +40,12 @@ class NodeLoop final : public NodeContext {
   /// Runs `node` until SIGINT or SIGTERM, then stops it and reports its final metrics.
   void run_node(Node& node);
 
-  Time get_time() override { return get_record_time() + clock_offset_; }
+  Time get_time() override { return get_record_time() - deferral_ + clock_offset_; }
   Time get_record_time() override { return resources_.clock.get_time(); }
-  Duration get_input_delay() override { return get_record_time() - input_time_; }
+  Duration get_input_delay() override {
+    return std::max(get_record_time() - deferral_ - input_time_, 0us);
+  }
+  Duration get_deferral() override { return deferral_; }
   void send_message(const Envelope& envelope, std::string_view payload) override;
   void flush_messages() override { resources_.transport.flush_output(get_record_time()); }
   TaskId start_task(TaskLane lane, const std::function<void()>& task) override;
@@ -56,6 +61,7 @@ class NodeLoop final : public NodeContext {
     bool signal = false;
     bool disk = false;
     bool launcher = false;
+    bool is_outdated = false;  ///< The process has stalled.
   };
 
   struct Lane {
@@ -65,12 +71,13 @@ class NodeLoop final : public NodeContext {
 
   Readiness wait_for_events(const Node& node);
   void advance_input_time();
+  /// Returns true if the sockets are empty.
+  bool drain_sockets(const Readiness& ready, Time now);
   void deliver_messages(Node& node, Time now);
   void trim_heap_if_due(const Node& node, Time now);
   void flush_output(const Node& node);
   void handle_signal();
   void handle_commands(Node& node);
-  void apply_control(Node& node, const wire::NodeControl& control);
   void rotate_history(Node& node, const std::filesystem::path& path);
   void set_conditions(const wire::NodeConditions& conditions);
   void handle_query(Node& node, const wire::NodeQuery& query, std::uint64_t query_id);
@@ -86,6 +93,10 @@ class NodeLoop final : public NodeContext {
       from_seconds(random_.draw_uniform(0, 20));  ///< Nodes trim at different times.
   Time socket_empty_time_ = get_record_time();
   Time input_time_ = socket_empty_time_;  ///< All datagrams that arrived earlier are handled.
+  Duration deferral_{};
+  Time min_delivery_time_{};  ///< The node has not read a later time, and its clock must not go
+                              ///< back.
+  Time wait_end_{};           ///< When the last wait should have ended at the latest.
   Time cpu_shortage_end_ = Time::min();
   bool is_stopping_ = false;
   bool is_draining_ = false;

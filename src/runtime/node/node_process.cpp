@@ -11,18 +11,13 @@
 #include <thread>
 
 #include "core/errors.hpp"
-#include "deployment/nodes.hpp"
 #include "history/segments.hpp"
 #include "runtime/directories/cluster_directory.hpp"
-#include "runtime/directories/data_directory.hpp"
-#include "runtime/directories/first_start.hpp"
 #include "runtime/directories/replica_locks.hpp"
-#include "runtime/network/key_ring.hpp"
 #include "runtime/node/background_logging.hpp"
 #include "runtime/node/heap_reserve.hpp"
 #include "runtime/node/node_file_reader.hpp"
 #include "runtime/node/node_loop.hpp"
-#include "runtime/node/replica_control.hpp"
 #include "runtime/node_key.hpp"
 #include "runtime/system/daemon.hpp"
 #include "runtime/system/output_lock.hpp"
@@ -72,33 +67,6 @@ FileDescriptor open_node_socket(const NodeProcessOptions& options,
   }
 }
 
-/// Only terminal hosts may know the scenario.
-std::unique_ptr<World> load_world(const ClusterDirectory& directory, Role role) {
-  if (role != Role::terminal_host) return nullptr;
-  return std::make_unique<World>(directory.read_world());
-}
-
-/// Reads the node's files into `options.disk`. Returns null for a role that stores nothing.
-std::unique_ptr<DiskWriter> open_disk(const ClusterDirectory& directory, NodeOptions& options) {
-  const Role role = options.address.role;
-  const std::filesystem::path data_path = directory.get_data_path(options.address);
-  const std::filesystem::path backup_path = directory.get_backup_path(options.address);
-  if (!is_replica(role) && role != Role::terminal_host) {
-    std::error_code error;  // These roles must start on a full disk.
-    std::filesystem::create_directory(data_path, error);
-    return nullptr;
-  }
-  const auto read_files = [&](const std::filesystem::path& path) {
-    std::filesystem::create_directory(path);
-    for (const std::filesystem::path& file : set_aside_unreadable_files(path))
-      spdlog::warn("continuing without an unreadable file, which is now {}", file.string());
-    options.disk.merge(read_data_directory(path));
-  };
-  read_files(data_path);
-  if (role == Role::terminal_host) read_files(backup_path);
-  return std::make_unique<DiskWriter>(data_path, backup_path);
-}
-
 wire::LauncherCommand wait_for_command(ControlChannel& launcher) {
   wire::LauncherCommand command;
   for (pollfd input{launcher.get_descriptor(), POLLIN}; !launcher.receive_message(command);) {
@@ -141,7 +109,7 @@ std::uint64_t get_first_sequence() {
 
 }  // namespace
 
-void run_node_process(const NodeProcessOptions& options) {
+void run_node_process(const NodeProcessOptions& options, RoleAdapter& adapter) {
   const NodeAddress address = options.address;
   const FileDescriptor signals = create_signal_descriptor();
   ::prctl(PR_SET_NAME,
@@ -167,7 +135,6 @@ void run_node_process(const NodeProcessOptions& options) {
   const FileDescriptor lock = lock_output_directory(directory.get_root(), LockMode::shared);
   Network network = files.read_network();
   files.discard_copy();
-  const std::unique_ptr<World> world = load_world(directory, address.role);
 
   NodeOptions node_options{address, get_tunables(config), config.policy(), options.first_start};
   node_options.run_end = Time(config.run_end_us());
@@ -175,10 +142,7 @@ void run_node_process(const NodeProcessOptions& options) {
     node_options.token_key =
         parse_key(credential.token_key(), "the token_key that the launcher wrote");
   }
-  const std::unique_ptr<DiskWriter> disk = open_disk(directory, node_options);
-  const Term min_term =
-      is_replica(address.role) && !node_options.disk.empty() ? config.min_term() : 0;
-  node_options.is_group_unused = address.role == Role::registry && has_empty_log(node_options.disk);
+  const std::unique_ptr<DiskWriter> disk = adapter.load_files(directory, config, node_options);
   HistoryRecorder history(output_thread, address.role, directory.find_unused_history_path(address));
 
   wire::NodeStart start;
@@ -211,13 +175,13 @@ void run_node_process(const NodeProcessOptions& options) {
     files.discard_copy();
   };
   NodeLoop loop(
-      {address.role, network, clock, transport, history, signals.get(), disk.get(), launcher.get(),
-       reload_network, reload_peers, std::bind_front(&NodeFileReader::add_chunk, &files),
+      {address.role, adapter, network, clock, transport, history, signals.get(), disk.get(),
+       launcher.get(), reload_network, reload_peers,
+       std::bind_front(&NodeFileReader::add_chunk, &files),
        address.role == Role::terminal_host && history::is_state_directory(directory.get_root())},
       start.conditions());
-  const std::unique_ptr<Node> node = make_node(network, world.get(), std::move(node_options), loop);
+  const std::unique_ptr<Node> node = adapter.start_node(network, std::move(node_options), loop);
   load_token_keys(std::exchange(credential, {}), *node);
-  if (min_term > 0) raise_term(*node, min_term);
   // Returns the memory that parsing used, which would otherwise stay resident in every process.
   ::malloc_trim(0);
   // By default, glibc raises this threshold to the size of a log snapshot and keeps its buffers.

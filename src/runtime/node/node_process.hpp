@@ -9,6 +9,8 @@
 
 namespace skylease::runtime {
 
+class RoleAdapter;
+
 /// The descriptors that a supervised node inherits from its launcher.
 inline constexpr int inherited_socket_descriptor = 3;
 inline constexpr int inherited_channel_descriptor = 4;
@@ -25,6 +27,6 @@ struct NodeProcessOptions {
 };
 
 /// Runs one node in this process until SIGINT or SIGTERM.
-void run_node_process(const NodeProcessOptions& options);
+void run_node_process(const NodeProcessOptions& options, RoleAdapter& adapter);
 
 }  // namespace skylease::runtime

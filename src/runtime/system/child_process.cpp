@@ -6,27 +6,28 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
 
 #include "core/errors.hpp"
-#include "runtime/system/posix.hpp"
 
 namespace skylease::runtime {
 namespace {
 
-/// Runs between vfork and exec, so it must not allocate or return.
+/// Runs between vfork and exec, so it must not allocate or return. The last of `descriptors` is
+/// the program.
 [[noreturn]] void execute_child(pid_t parent, char* const* arguments, char* const* environment,
                                 std::span<const FileDescriptor> descriptors) {
+  const std::size_t program_index = descriptors.size() - 1;
   bool is_ready =
       ::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == parent && ::setpgid(0, 0) == 0;
   for (std::size_t index = 0; is_ready && index < descriptors.size(); ++index) {
-    is_ready = ::dup2(descriptors[index].get(), index) >= 0;
+    is_ready = ::dup3(descriptors[index].get(), index, index == program_index ? O_CLOEXEC : 0) >= 0;
   }
   // Libraries in the launcher open sockets without O_CLOEXEC.
   ::closefrom(static_cast<int>(descriptors.size()));
-  // This path stays valid when the program file is replaced during the run.
-  if (is_ready) ::execve("/proc/self/exe", arguments, environment);
+  if (is_ready) ::fexecve(static_cast<int>(program_index), arguments, environment);
   ::_exit(127);
 }
 
@@ -41,8 +42,8 @@ namespace {
 
 }  // namespace
 
-pid_t spawn_child(std::vector<std::string> arguments, std::span<const int> descriptors,
-                  std::vector<std::string> variables) {
+pid_t spawn_child(const FileDescriptor& program, std::vector<std::string> arguments,
+                  std::span<const int> descriptors, std::vector<std::string> variables) {
   std::vector<char*> argument_pointers{program_invocation_name};
   for (std::string& argument : arguments) argument_pointers.push_back(argument.data());
   argument_pointers.push_back(nullptr);
@@ -55,10 +56,12 @@ pid_t spawn_child(std::vector<std::string> arguments, std::span<const int> descr
 
   // Copies above the child's range cannot be overwritten before they are used.
   std::vector<FileDescriptor> copies;
-  for (const int descriptor : descriptors) {
+  const auto add_copy = [&](int descriptor) {
     copies.emplace_back(check_system_call(
-        ::fcntl(descriptor, F_DUPFD_CLOEXEC, static_cast<int>(descriptors.size())), "fcntl"));
-  }
+        ::fcntl(descriptor, F_DUPFD_CLOEXEC, static_cast<int>(descriptors.size() + 1)), "fcntl"));
+  };
+  std::ranges::for_each(descriptors, add_copy);
+  add_copy(program.get());
   return check_system_call(fork_child(argument_pointers.data(), environment.data(), copies),
                            "cannot start a process");
 }

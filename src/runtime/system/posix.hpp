@@ -1,9 +1,11 @@
 #pragma once
 
+#include <sys/time.h>
 #include <sys/types.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <chrono>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -20,6 +22,10 @@ Result check_system_call(Result result, std::string_view description) {
     throw std::system_error(error, std::generic_category(), std::string(description));
   }
   return result;
+}
+
+inline std::chrono::microseconds to_duration(const timeval& time) {
+  return std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec);
 }
 
 class FileDescriptor {

@@ -1,0 +1,27 @@
+# Sanitizers need dynamic linking. Without this program, a launcher runs `skylease` for every node.
+if(CMAKE_CXX_FLAGS MATCHES -fsanitize)
+  return()
+endif()
+
+add_executable(skylease_node main.cpp logging_libraries.cpp)
+set_target_properties(skylease_node PROPERTIES
+  OUTPUT_NAME skylease-node RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+# The targets of the modules would add shared libraries, so this names their archives. The linker
+# takes only the objects that an access node or a gateway needs.
+file(GLOB modules RELATIVE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/src/*)
+foreach(module IN LISTS modules)
+  if(NOT module MATCHES "^(cli|node_program)$")
+    list(APPEND archives $<TARGET_FILE:skylease_${module}>)
+    add_dependencies(skylease_node skylease_${module})
+  endif()
+endforeach()
+target_compile_definitions(skylease_node PRIVATE
+  $<TARGET_PROPERTY:skylease_runtime,INTERFACE_COMPILE_DEFINITIONS>)
+target_link_libraries(skylease_node PRIVATE skylease_options -static
+  -Wl,--start-group ${archives} -Wl,--end-group healpix_cxx nettle protobuf-lite sodium xxhash z zstd)
+# mold also takes objects for the inline functions that they share, and with them the parsers.
+target_link_options(skylease_node PRIVATE -fuse-ld=bfd)
+set_property(TARGET skylease_node PROPERTY LINK_DEPENDS ${archives})
+
+add_dependencies(skylease skylease_node)
+install(TARGETS skylease_node RUNTIME DESTINATION lib/skylease)
