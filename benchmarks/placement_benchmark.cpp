@@ -30,8 +30,8 @@ class Workload {
       const bool toggles = random_.draw_bernoulli(was_on ? off_probability : on_probability);
       if (!toggles && share.cqi != 0) continue;
       share.cqi = 10;
-      share.beam = user % beams_per_satellite;
-      share.floor.unit_count = user / beams_per_satellite % 20 == 0 ? 6 : 0;
+      share.beam = user % default_beam_count;
+      share.floor.unit_count = user / default_beam_count % 20 == 0 ? 6 : 0;
       const double demand_units = mean_cap_units_ / 2.0 / std::sqrt(1 - random_.draw_uniform());
       share.cap_units = std::min<double>(
           share.floor.unit_count + (was_on != toggles ? demand_units : 0), units_per_beam);
@@ -42,7 +42,7 @@ class Workload {
 
   /// Returns the granted units over those that demand and the beams allow.
   double measure_utilisation(const Placement& placement) const {
-    std::array<int, beams_per_satellite> demand_units{};
+    std::array<int, default_beam_count> demand_units{};
     double granted_units = 0;
     for (std::size_t user = 0; user < shares_.size(); ++user) {
       demand_units[shares_[user].beam] += shares_[user].cap_units;

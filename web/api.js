@@ -6,7 +6,8 @@
  *   customer_hosts: number}} Population
  * @typedef {{scenario: string, version: string, start: string, user_count: number,
  *   access_nodes: string[], gateways: {name: string, zone: string, position: Position}[],
- *   payloads: {name: string, feeder_bps: ?number, inter_satellite_links: boolean,
+ *   payloads: {name: string, beam_columns: number, beam_rows: number, bandwidth_mhz: number,
+ *   feeder_bps: ?number, inter_satellite_links: boolean,
  *   access_nodes: number[]}[],
  *   populations: Population[], regions: {centre: Position, tiles: number[][]}[]}} Network
  * @typedef {{region: number, leader: ?string, term: ?number, user_count: ?number,

@@ -114,7 +114,8 @@ export class MapPanel {
     if (!payload) return "";
     const feeder = payload.feeder_bps ? `, feeder ${formatRate(payload.feeder_bps)}` : "";
     const kind = payload.inter_satellite_links ? "" : ", bent pipe";
-    return `\npayload ${payload.name}${kind}${feeder}`;
+    const beams = `${payload.beam_columns} by ${payload.beam_rows} beams`;
+    return `\npayload ${payload.name}, ${beams} of ${payload.bandwidth_mhz} MHz${kind}${feeder}`;
   }
 
   readSize() {

@@ -46,7 +46,7 @@ double compute_water_level(std::span<const Lease> leases) {
 
 std::vector<double> compute_water_levels(const scheduler::Planner& planner,
                                          const Network& network) {
-  std::vector<std::vector<Lease>> leases(network.get_access_node_count() * beams_per_satellite);
+  std::vector<std::vector<Lease>> leases(network.get_access_node_count() * default_beam_count);
   for (std::uint32_t index = 0; index < network.user_count; ++index) {
     for (const PlannedLink& link : planner.find_user(to_id<UserId>(index))->links) {
       if (link.lease.cap_units > 0) leases[get_beam_key(link)].push_back(link.lease);
@@ -64,7 +64,8 @@ double compute_rate_bps(const UserState& user, std::span<const BeamOption> true_
     const std::uint32_t key = get_beam_key(link);
     const auto option = std::ranges::find(true_options, key, &BeamOption::get_beam_key);
     if (link.carries_traffic() && option != true_options.end() && option->cqi >= link.lease.cqi) {
-      rate_bps += get_share_units(link.lease, levels[key]) * get_unit_rate_bps(link.lease.cqi);
+      rate_bps += get_share_units(link.lease, levels[key]) *
+                  get_unit_rate_bps(link.lease.cqi, option->bandwidth);
     }
   }
   return std::min<double>(rate_bps, user.get_offered_rate_bps());
@@ -100,7 +101,7 @@ void visit_covered_users(const scheduler::Planner& planner, const World& world,
 
 void check_leases(const scheduler::Planner& planner, const Network& network,
                   std::uint64_t expected_digest) {
-  std::vector<int> floor_units(network.get_access_node_count() * beams_per_satellite);
+  std::vector<int> floor_units(network.get_access_node_count() * default_beam_count);
   std::uint64_t digest = 0;
   for (std::uint32_t index = 0; index < network.user_count; ++index) {
     const auto user = to_id<UserId>(index);
@@ -123,7 +124,7 @@ PlanSample sample_plan(const scheduler::Planner& planner, const World& world,
                        const Network& network, Epoch epoch, double fade_margin_db) {
   CoverageCache coverage(network);
   PlanSample sample;
-  std::vector<std::int64_t> cap_units(network.get_access_node_count() * beams_per_satellite);
+  std::vector<std::int64_t> cap_units(network.get_access_node_count() * default_beam_count);
   const auto add_user = [&](const UserState& user, const std::vector<BeamOption>& options,
                             double rate_bps) {
     if (user.get_offered_rate_bps() == 0) return;

@@ -21,7 +21,7 @@ class ConstantRadio : public terminal::Radio {
   terminal::Observation get_observation(UserId) override {
     return {.position = site, .tile = get_tile(site), .expiry_epoch = epoch_ + 10};
   }
-  BeamMask get_beams(UserId, AccessNodeId, Epoch) override { return terminal::to_beam_mask(0); }
+  BeamMask get_beams(UserId, AccessNodeId, Epoch) override { return to_beam_mask(0); }
   Cqi get_cqi(UserId, AccessNodeId, BeamMask, Epoch) override { return max_cqi; }
   std::vector<AccessNodeId> find_candidate_nodes(UserId) override { return {cell}; }
 

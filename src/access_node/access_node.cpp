@@ -49,7 +49,7 @@ class AccessNode final : public Node, public BeamInspector {
         clock_(context, options.address, options.first_start),
         paths_(self_, clock_),
         interruptions_(self_, clock_, paths_),
-        shared_(options.tunables),
+        shared_(options.tunables, network.get_payload(self_.id)),
         claims_(self_, hosts_, options.token_key, shared_.links),
         groups_(self_, shared_.links),
         announcer_(self_, hosts_, shared_.links.get_placement(),
@@ -113,12 +113,13 @@ class AccessNode final : public Node, public BeamInspector {
     paths_.add_metrics(metrics);
     if (backhaul_) backhaul_->add_metrics(metrics);
     announcer_.add_metrics(metrics);
-    for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
+    for (BeamIndex beam = 0; beam < get_beam_count(); ++beam) {
       metrics["occupied_units"] += get_occupied_unit_count(beam);
     }
     return metrics;
   }
 
+  int get_beam_count() const override { return self_.network.get_beam_count(self_.id); }
   std::size_t get_link_count() const override {
     return shared_.links.get_placement().get_link_count();
   }

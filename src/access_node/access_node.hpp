@@ -15,6 +15,7 @@ class BeamInspector {
  public:
   virtual ~BeamInspector() = default;
 
+  virtual int get_beam_count() const = 0;
   virtual std::size_t get_link_count() const = 0;
   /// Returns the grants that have units on `beam`.
   virtual std::vector<Grant> list_grants(BeamIndex beam) const = 0;

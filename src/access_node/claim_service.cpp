@@ -24,8 +24,10 @@ std::optional<Rank> ClaimService::authorize_claim(const Claim& claim,
     return std::nullopt;
   }
   const bool is_minimum = claim.is_minimum();
-  const std::uint32_t max_units =
-      is_minimum ? get_required_units(token->min_rate_bps, claim.floor.cqi) : 1;
+  const std::uint32_t max_units = is_minimum
+                                      ? get_required_units(token->min_rate_bps, claim.floor.cqi,
+                                                           links_.get_floors().get_bandwidth())
+                                      : 1;
   if (claim.floor.unit_count > max_units) return std::nullopt;
   return Rank{is_minimum ? FloorKind::confirmed : FloorKind::first_unit, token->priority,
               std::max(token->admission_epoch, claim.entry_epoch), claim.user};
@@ -48,13 +50,13 @@ bool ClaimService::handle_request(TerminalHostId host, const wire::ClaimRequest&
   if (!decoded->claims.empty()) highest_time = sent;
 
   std::vector<ClaimResult> results;
-  unsigned beam_mask = request.beam_mask();
+  BeamMask beam_mask = request.beam_mask();
   for (const Claim& claim : decoded->claims) {
     const std::optional<Rank> rank = authorize_claim(claim, decoded->tokens, status);
     const ClaimOutcome outcome = rank
                                      ? links_.apply_claim(claim, *rank, get_last_mapped_epoch(sent))
                                      : ClaimOutcome::unauthorized;
-    if (outcome == ClaimOutcome::full) beam_mask |= 1U << claim.floor.beam;
+    if (outcome == ClaimOutcome::full) beam_mask |= to_beam_mask(claim.floor.beam);
     ++(rank && outcome != ClaimOutcome::full ? granted_count_ : refused_count_);
     // The next map is the result of a granted share or release.
     if (outcome != ClaimOutcome::granted || !claim.floor.is_empty()) {
@@ -89,7 +91,7 @@ void ClaimService::send_notices(const NodeStatus& status) {
 }
 
 void ClaimService::send_reply(TerminalHostId host, std::span<const ClaimResult> results,
-                              unsigned beam_mask, const NodeStatus& status) {
+                              BeamMask beam_mask, const NodeStatus& status) {
   if (!status.is_serving) return;
   wire::Message message;
   wire::ClaimReply& reply = *message.mutable_claim_reply();

@@ -51,7 +51,7 @@ class ClaimService {
   /// Returns nothing if the claim is not authorized.
   std::optional<Rank> authorize_claim(const Claim& claim, std::span<const AdmissionToken> tokens,
                                       const NodeStatus& status) const;
-  void send_reply(TerminalHostId host, std::span<const ClaimResult> results, unsigned beam_mask,
+  void send_reply(TerminalHostId host, std::span<const ClaimResult> results, BeamMask beam_mask,
                   const NodeStatus& status);
 
   Identity self_;

@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "radio/link_budget.hpp"
-
 namespace skylease::access_node {
 namespace {
 
@@ -11,10 +9,6 @@ namespace {
 constexpr std::size_t exact_rank_count = 40;
 
 }  // namespace
-
-std::int64_t get_floor_bps(Floor floor) {
-  return std::int64_t{get_unit_rate_bps(floor.cqi)} * floor.unit_count;
-}
 
 void FloorRates::count_floors(const Rank& rank, Floor held, Floor requested, bool is_guaranteed,
                               int sign) {

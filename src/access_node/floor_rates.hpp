@@ -5,14 +5,15 @@
 #include <vector>
 
 #include "protocol/backhaul_room.hpp"
+#include "radio/link_budget.hpp"
 
 namespace skylease::access_node {
-
-std::int64_t get_floor_bps(Floor floor);
 
 /// The rates of the floors of all beams, by rank, on an access node with a backhaul limit.
 class FloorRates {
  public:
+  explicit FloorRates(Bandwidth bandwidth) : bandwidth_(bandwidth) {}
+
   /// Adds the floors of a link if `sign` is 1, and removes them if it is -1.
   void count_floors(const Rank& rank, Floor held, Floor requested, bool is_guaranteed, int sign);
 
@@ -45,6 +46,9 @@ class FloorRates {
     bool is_guaranteed = false;  ///< No request preempts it, or any higher rank.
   };
 
+  std::int64_t get_floor_bps(Floor floor) const { return get_rate_bps(floor, bandwidth_); }
+
+  Bandwidth bandwidth_;
   std::map<Rank, Rates> rates_by_rank_;
   std::int64_t first_unit_bps_ = 0;
   std::int64_t total_bps_ = 0;

@@ -1,6 +1,7 @@
 #include "access_node/floor_table.hpp"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <ranges>
 
 #include "core/hash_tables.hpp"
@@ -219,7 +220,7 @@ std::vector<ClaimResult> FloorTable::take_notices(Epoch epoch, const Placement& 
     if (!previous || previous.mapped() != notice) notices.push_back(notice);
   };
   if (rates_) drop_requests_beyond_backhaul(notices);
-  for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
+  for (BeamIndex beam = 0; beam < get_beam_count(); ++beam) {
     if (get_free_units(beam) >= 0) continue;
     std::vector<Cut> cuts = list_cuts(beam, true);
     while (drop_cut_requests(beam, cuts, notices)) cuts = list_cuts(beam, true);
@@ -251,7 +252,7 @@ std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& pla
                       unit_count >= entry.requested.unit_count, entry.rank);
   });
 
-  std::array<std::optional<FloorRoom>, beams_per_satellite> rooms;
+  boost::container::small_vector<std::optional<FloorRoom>, default_beam_count> rooms(beams_.size());
   std::int64_t available_bps = limiter && !requests.empty() ? limiter->compute_available_bps() : 0;
   for (const Entry& entry : requests) {
     const BeamIndex beam = entry.requested.beam;
@@ -273,7 +274,7 @@ std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& pla
 
 std::vector<UserId> FloorTable::cut_held_floors() {
   std::vector<UserId> preempted_users;
-  for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
+  for (BeamIndex beam = 0; beam < get_beam_count(); ++beam) {
     beams_[beam].has_preemption = false;
     for (const auto& [user, kept_units] : list_cuts(beam, false)) {
       Entry entry = get_entry(user);
@@ -289,7 +290,7 @@ std::vector<UserId> FloorTable::cut_held_floors() {
 
 std::vector<FloorTable::Entry> FloorTable::list_prevailing_floors() const {
   std::vector<Entry> entries;
-  for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
+  for (BeamIndex beam = 0; beam < get_beam_count(); ++beam) {
     if (!beams_[beam].has_preemption) continue;
     for (const auto& [rank, unit_count] : beams_[beam].units_by_rank) {
       const Entry& entry = entries_.at(rank.user);

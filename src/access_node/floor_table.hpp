@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <map>
@@ -35,6 +34,13 @@ class FloorTable {
     /// Before a demotion. A plan's request replaces `rank` even if it fails.
     std::optional<Rank> claimed_rank;
   };
+
+  explicit FloorTable(const Payload& payload = {})
+      : beams_(payload.get_beam_count()), bandwidth_(payload.bandwidth) {}
+
+  int get_beam_count() const { return static_cast<int>(beams_.size()); }
+  Bandwidth get_bandwidth() const { return bandwidth_; }
+  std::int64_t get_floor_bps(Floor floor) const { return get_rate_bps(floor, bandwidth_); }
 
   /// Gives the link of `rank.user` that rank, and requests `floor`. Returns false, and keeps only
   /// the held floor, if the beam is full.
@@ -134,7 +140,8 @@ class FloorTable {
   void end_held_floor(UserId user);
 
   boost::unordered_flat_map<UserId, Entry> entries_;
-  std::array<Beam, beams_per_satellite> beams_;
+  std::vector<Beam> beams_;
+  Bandwidth bandwidth_;
   std::optional<FloorRates> rates_;
   std::set<UserId> requesting_users_;
   std::map<UserId, ClaimResult> sent_notices_;

@@ -7,7 +7,7 @@
 namespace skylease::access_node {
 
 void FloorTable::set_backhaul(std::int64_t capacity_bps, const RateBudget& budget) {
-  if (!rates_) rates_.emplace();
+  if (!rates_) rates_.emplace(bandwidth_);
   rates_->capacity_bps = capacity_bps;
   rates_->expected_bps = budget.expected_bps;
   rates_->secured_bps = budget.secured_bps;

@@ -38,7 +38,10 @@ constexpr double min_portion = 0.02;
 /// Per epoch, so that a node returns to its preferred gateways where that costs nothing.
 constexpr double distant_portion_decay = 0.99;
 
-constexpr std::int64_t beam_rate_bps = std::int64_t{get_unit_rate_bps(max_cqi)} * units_per_beam;
+std::int64_t get_max_beam_rate_bps(const Identity& self) {
+  return get_rate_bps({.cqi = max_cqi, .unit_count = units_per_beam},
+                      self.network.get_bandwidth(self.id));
+}
 
 }  // namespace
 
@@ -242,8 +245,9 @@ GatewayLeases::Shortage GatewayLeases::assess_members(std::span<const GatewayId>
                                                       bool has_waiters) {
   const std::vector<GatewayId> usable = list_usable_gateways(epoch_);
   // Twice the floors leave room for their standby capacity.
-  Shortage shortage{compute_mean_level(usable), -2 * demand_.get_floor_bps() - demand_.standby_bps -
-                                                    (has_waiters ? beam_rate_bps : 0)};
+  Shortage shortage{compute_mean_level(usable),
+                    -2 * demand_.get_floor_bps() - demand_.standby_bps -
+                        (has_waiters ? get_max_beam_rate_bps(self_) : 0)};
   for (const GatewayId gateway : usable)
     shortage.spare_bps += contacts_.at(gateway).floor_capacity_bps;
   shortage.has_failure = std::ranges::any_of(preferred, [&](GatewayId gateway) {

@@ -1,6 +1,7 @@
 #include "access_node/group_scheduler.hpp"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <utility>
 
 #include "access_node/validation.hpp"
@@ -86,10 +87,10 @@ void GroupScheduler::reserve_units() {
     return std::tuple(turn.user, turn.is_repeat, turn.beam);
   });
   due_turns_.erase(std::ranges::unique(due_turns_, {}, &Turn::user).begin(), due_turns_.end());
-  std::array<int, beams_per_satellite> turn_counts{};
+  boost::container::small_vector<int, default_beam_count> turn_counts(reserved_counts_.size());
   for (const Turn& turn : due_turns_) ++turn_counts[turn.beam];
   const bool has_repeats = !std::ranges::all_of(repeats_, &std::vector<Turn>::empty);
-  for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
+  for (BeamIndex beam = 0; beam < std::ssize(reserved_counts_); ++beam) {
     int& count = reserved_counts_[beam];
     count = std::clamp(links_.get_floors().get_free_units(beam) / 2, 0,
                        std::max(turn_counts[beam], has_repeats ? count : 0));
@@ -101,7 +102,7 @@ std::vector<GroupGrant> GroupScheduler::take_grants(std::span<const GrantChange>
   const Placement& placement = links_.get_placement();
   const std::vector<Turn> turns = std::exchange(due_turns_, {});
   charge_work(Work::group_member, turns.size());
-  std::array<std::optional<BeamTurns>, beams_per_satellite> beams;
+  std::vector<std::optional<BeamTurns>> beams(turns.empty() ? 0 : reserved_counts_.size());
   for (const Turn& turn : turns) {
     std::optional<BeamTurns>& beam = beams[turn.beam];
     if (!beam) beam.emplace().set_free_ranges(placement.list_free_ranges(turn.beam));

@@ -23,7 +23,8 @@ struct GroupGrant {
 /// quarantine. Each epoch is `reserve_units`, `LinkTable::place_epoch` and `take_grants`.
 class GroupScheduler {
  public:
-  GroupScheduler(const Identity& self, LinkTable& links) : self_(self), links_(links) {}
+  GroupScheduler(const Identity& self, LinkTable& links)
+      : self_(self), links_(links), reserved_counts_(links.get_floors().get_beam_count()) {}
 
   /// Returns false, and changes nothing, if `request` is malformed.
   bool handle_request(TerminalHostId host, const wire::GroupRequest& request);
@@ -51,7 +52,7 @@ class GroupScheduler {
   std::array<std::vector<Turn>, grant_confirmation_epochs> repeats_;
   std::size_t repeat_index_ = 0;
   /// By beam. Each change moves many shares, so the count falls only after the last repeat.
-  std::array<int, beams_per_satellite> reserved_counts_{};
+  std::vector<int> reserved_counts_;
   std::uint64_t turn_count_ = 0;
 };
 

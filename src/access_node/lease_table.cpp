@@ -33,8 +33,9 @@ std::uint64_t LeaseTable::compute_digest(RegionId region, const DecodedPlan& pla
 bool LeaseTable::apply_plan(RegionId region, const DecodedPlan& plan, bool starts_session) {
   if (compute_digest(region, plan) != plan.digest) return false;
   RegionLeases& table = regions_[region];
+  table.levels.resize(reservations_.size(), units_per_beam);
   table.digest = plan.digest;
-  if (starts_session) table.levels.fill(units_per_beam);
+  if (starts_session) std::ranges::fill(table.levels, units_per_beam);
   for (const BeamLevel& level : plan.levels) table.levels[level.beam] = level.level_units;
   for (const UserId user : plan.removed_users) {
     const auto stored = table.leases.find(user);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
@@ -21,6 +20,8 @@ struct RegionLease {
 /// reservations by which it arbitrates between the regions' admissions.
 class LeaseTable {
  public:
+  explicit LeaseTable(const Payload& payload = {}) : reservations_(payload.get_beam_count()) {}
+
   /// Returns false, and changes nothing, if the leases would not have the digest of `plan`.
   bool apply_plan(RegionId region, const DecodedPlan& plan, bool starts_session);
   /// Reserves the floor and headroom of a stored tentative lease. Returns false if they do not fit
@@ -36,7 +37,10 @@ class LeaseTable {
   /// Returns the leases in ascending order of users.
   std::vector<UserLease> list_leases(RegionId region) const;
   bool has_leases(RegionId region) const { return !get_region(region).leases.empty(); }
-  int get_level(RegionId region, BeamIndex beam) const { return get_region(region).levels[beam]; }
+  int get_level(RegionId region, BeamIndex beam) const {
+    const auto& levels = get_region(region).levels;
+    return beam < levels.size() ? levels[beam] : units_per_beam;
+  }
   std::size_t count_leases() const;
 
  private:
@@ -47,10 +51,8 @@ class LeaseTable {
   };
 
   struct RegionLeases {
-    RegionLeases() { levels.fill(units_per_beam); }
-
     boost::unordered_flat_map<UserId, Entry> leases;
-    std::array<std::uint16_t, beams_per_satellite> levels;
+    std::vector<std::uint16_t> levels;  ///< By beam; empty before the first plan.
     std::uint64_t digest = 0;
   };
 
@@ -65,7 +67,7 @@ class LeaseTable {
   void set_reserved(Entry& entry, bool is_reserved);
 
   boost::container::flat_map<RegionId, RegionLeases> regions_;
-  std::array<BeamReservations, beams_per_satellite> reservations_;
+  std::vector<BeamReservations> reservations_;
 };
 
 }  // namespace skylease::access_node

@@ -20,7 +20,8 @@ namespace skylease::access_node {
 /// reported to the leader.
 class LinkTable {
  public:
-  explicit LinkTable(const Tunables& tunables) : placement_(tunables) {}
+  explicit LinkTable(const Tunables& tunables, const Payload& payload = {})
+      : leases_(payload), floors_(payload), placement_(tunables, payload) {}
 
   /// Returns the users whose tentative leases do not fit. Returns nothing, and changes nothing, if
   /// the leases would not have the digest of `plan`.
@@ -41,7 +42,9 @@ class LinkTable {
   }
 
   /// Makes all later grants fit the last `set_budget`. It precedes all plans and claims.
-  void enable_rate_limit(const Tunables& tunables) { limiter_.emplace(tunables); }
+  void enable_rate_limit(const Tunables& tunables) {
+    limiter_.emplace(tunables, floors_.get_beam_count(), floors_.get_bandwidth());
+  }
   void set_budget(const RateBudget& budget, std::int64_t floor_capacity_bps) {
     budget_ = budget;
     floors_.set_backhaul(floor_capacity_bps, budget);

@@ -16,7 +16,7 @@ void LinkTable::limit_rates() {
   limiter_->update_allowances(
       std::min(rates.get_total_bps(), budget_.get_min_bps()) - mapped_floor_bps_, placement_);
   if (rates.get_free_bps() >= rates.capacity_bps / contention_divisor) return;
-  for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
+  for (BeamIndex beam = 0; beam < floors_.get_beam_count(); ++beam) {
     if (floors_.get_free_units(beam) < units_per_beam) placement_.note_contention(beam);
   }
 }
@@ -24,7 +24,7 @@ void LinkTable::limit_rates() {
 void LinkTable::add_backhaul_loads(int beam_count, std::vector<ForeignLoad>& loads) const {
   if (!limiter_) return;
   const std::int64_t free_units = std::max<std::int64_t>(floors_.get_rates()->get_free_bps(), 0) /
-                                  get_unit_rate_bps(reference_cqi);
+                                  get_unit_rate_bps(reference_cqi, floors_.get_bandwidth());
   for (BeamIndex beam = 0; beam < static_cast<BeamIndex>(beam_count); ++beam) {
     const std::int64_t floor_units =
         std::max<std::int64_t>(floors_.get_free_units(beam) - free_units, 0);
@@ -41,8 +41,9 @@ void LinkTable::add_backhaul_loads(int beam_count, std::vector<ForeignLoad>& loa
 bool LinkTable::has_rate_for_floor(UserId user, Floor floor) const {
   if (!limiter_) return true;
   const FloorRates& rates = *floors_.get_rates();
-  const std::int64_t added_bps = get_floor_bps(floor) - get_floor_bps(floors_.get_entry(user).held);
-  return limiter_->get_allowance_bps(user) >= get_floor_bps(floor) &&
+  const std::int64_t added_bps =
+      floors_.get_floor_bps(floor) - floors_.get_floor_bps(floors_.get_entry(user).held);
+  return limiter_->get_allowance_bps(user) >= floors_.get_floor_bps(floor) &&
          (added_bps <= 0 ||
           rates.get_held_bps() + added_bps <= std::min(rates.expected_bps, rates.capacity_bps));
 }

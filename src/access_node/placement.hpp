@@ -10,6 +10,7 @@
 
 #include "access_node/beam_allocator.hpp"
 #include "access_node/link_share.hpp"
+#include "topology/payload.hpp"
 
 namespace skylease::access_node {
 
@@ -27,7 +28,8 @@ class Placement {
  public:
   using PlanLevelGetter = std::function<int(RegionId, BeamIndex)>;
 
-  explicit Placement(const Tunables& tunables) : tunables_(tunables) {}
+  explicit Placement(const Tunables& tunables, const Payload& payload = {})
+      : tunables_(tunables), beams_(payload.get_beam_count()), turn_units_(beams_.size()) {}
 
   /// No grant of the next map is renewed for more than `max_renewal_epochs`.
   void begin_epoch(std::uint8_t max_renewal_epochs);
@@ -129,8 +131,8 @@ class Placement {
   Epoch waiting_end_ = 0;  ///< The latest of all beams.
   Epoch epoch_ = 0;
   std::uint8_t max_renewal_epochs_ = UINT8_MAX;
-  std::array<std::unique_ptr<Beam>, beams_per_satellite> beams_;
-  std::array<int, beams_per_satellite> turn_units_{};
+  std::vector<std::unique_ptr<Beam>> beams_;
+  std::vector<int> turn_units_;
   boost::unordered_flat_map<UserId, Link> links_;
   std::vector<GrantChange> changes_;
 };

@@ -1,6 +1,7 @@
 #include "access_node/rate_limiter.hpp"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <cmath>
 #include <numeric>
 
@@ -30,7 +31,7 @@ LinkShare limit_share(LinkShare share, int unit_count) {
 }  // namespace
 
 std::int64_t RateLimiter::Link::get_rate_bps(int unit_count) const {
-  return std::int64_t{get_unit_rate_bps(share.cqi)} * unit_count;
+  return std::int64_t{get_unit_rate_bps(share.cqi, bandwidth)} * unit_count;
 }
 
 std::int64_t RateLimiter::Link::get_pinned_bps(Epoch epoch) const {
@@ -62,7 +63,7 @@ std::optional<LinkShare> RateLimiter::set_link(UserId user, std::optional<LinkSh
   if (share && share->cap_units > 0) {
     if (entry == indexes_.end()) {
       entry = indexes_.emplace(user, links_.size()).first;
-      links_.push_back({.user = user, .announced_end = epoch_});
+      links_.push_back({.user = user, .bandwidth = bandwidth_, .announced_end = epoch_});
     }
     Link& link = links_[entry->second];
     link.share = *share;
@@ -129,8 +130,8 @@ std::int64_t RateLimiter::sum_allowances_bps() const {
 }
 
 std::vector<RateLimiter::Link*> RateLimiter::list_demands() {
-  std::array<int, beams_per_satellite> used_units{};
-  std::array<int, beams_per_satellite> copy_units{};
+  boost::container::small_vector<int, default_beam_count> used_units(beam_levels_.size());
+  auto copy_units = used_units;
   std::vector<Link*> copies;
   for (Link& link : links_) {
     const LinkShare& share = link.share;
@@ -154,11 +155,12 @@ std::vector<RateLimiter::Link*> RateLimiter::list_demands() {
     copy_bps += copy->get_rate_bps(share.cap_units);
     return false;
   });
-  for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam)
+  for (BeamIndex beam = 0; beam < std::ssize(beam_levels_); ++beam)
     beam_levels_[beam].set_external_load(copy_units[beam], 0);
 
   shares_.clear();
-  share_demand_ = {.standby_bps = std::int64_t{reserve_unit_count} * get_unit_rate_bps(max_cqi)};
+  share_demand_ = {.standby_bps =
+                       std::int64_t{reserve_unit_count} * get_unit_rate_bps(max_cqi, bandwidth_)};
   double elastic_bps = static_cast<double>(copy_bps);
   for (const Link& link : links_) {
     const LinkShare& share = link.share;
@@ -231,7 +233,7 @@ void RateLimiter::update_allowances(std::int64_t awaited_bps, Placement& placeme
       if (!link.share.is_copy) link.target_units = share++->unit_count;
     }
   }
-  target_sums_ = {};
+  std::ranges::fill(target_sums_, 0);
   for (const Link& link : links_) target_sums_[link.share.beam] += link.target_units;
   std::vector<int> previous_units(links_.size());
   std::ranges::transform(links_, previous_units.begin(), &Link::get_allowed_units);

@@ -17,7 +17,11 @@ namespace skylease::access_node {
 /// Each epoch is `begin_epoch`, any calls of `set_link`, `update_allowances` and `end_epoch`.
 class RateLimiter {
  public:
-  explicit RateLimiter(const Tunables& tunables) : tunables_(tunables) {}
+  RateLimiter(const Tunables& tunables, int beam_count, Bandwidth bandwidth)
+      : tunables_(tunables),
+        bandwidth_(bandwidth),
+        beam_levels_(beam_count),
+        target_sums_(beam_count) {}
 
   void begin_epoch(Epoch epoch, const RateBudget& budget);
   /// Returns `share` with the cap that its allowance or its floor permits.
@@ -50,6 +54,7 @@ class RateLimiter {
 
   struct Link {
     UserId user{};
+    Bandwidth bandwidth;
     LinkShare share;  ///< Its cap is positive.
     std::int64_t allowance_bps = 0;
     Epoch announced_end = 0;
@@ -74,15 +79,16 @@ class RateLimiter {
   void apply_targets(std::int64_t awaited_bps);
 
   Tunables tunables_;
+  Bandwidth bandwidth_;
   Epoch epoch_ = 0;
   RateBudget budget_;
   Rates quarantined_bps_{};  ///< Index 0 is `epoch_`.
   std::vector<Link> links_;
   boost::unordered_flat_map<UserId, std::size_t> indexes_;
-  std::array<WaterLevel, beams_per_satellite> beam_levels_;
+  std::vector<WaterLevel> beam_levels_;
   std::vector<RateShare> shares_;  ///< Of the links that are no shared copies, in their order.
   CapacityDemand share_demand_;
-  std::array<int, beams_per_satellite> target_sums_{};  ///< In units.
+  std::vector<int> target_sums_;  ///< In units.
   float level_units_ = units_per_beam;
   std::int64_t next_available_bps_ = 0;
 };

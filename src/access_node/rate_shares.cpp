@@ -91,7 +91,7 @@ class Balancer {
   std::int64_t spare_bps_;
   std::size_t start_index_;
   /// By beam: the rate of its counts beyond that of its fair shares.
-  std::array<double, beams_per_satellite> excesses_bps_{};
+  std::array<double, max_beams_per_node> excesses_bps_{};
 };
 
 }  // namespace

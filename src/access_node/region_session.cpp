@@ -16,7 +16,10 @@ constexpr int fence_path_count = 2;
 constexpr Duration term_request_timeout = 800ms;
 static_assert(term_request_timeout > hello_interval + 3 * max_round_trip);
 /// A segment also carries a foreign load row of up to 8 bytes for each beam.
-constexpr std::size_t report_budget_bytes = row_budget_bytes - 8 * beams_per_satellite;
+std::size_t get_report_budget_bytes(const Identity& self) {
+  return row_budget_bytes -
+         8 * static_cast<std::size_t>(self.network.get_payload(self.id).get_beam_count());
+}
 
 wire::Rejection::Reason to_rejection_reason(PlanResult result) {
   switch (result) {
@@ -122,7 +125,8 @@ void RegionSession::open_session(const wire::Fence& fence) {
   wire::LeaseReport report;
   for (auto next = leases.begin(); !report.leases_complete();) {
     report.Clear();
-    for (std::size_t byte_count = 0; next != leases.end() && byte_count < report_budget_bytes;) {
+    for (std::size_t byte_count = 0;
+         next != leases.end() && byte_count < get_report_budget_bytes(self_);) {
       byte_count += append_row(*report.mutable_leases(), *next++);
     }
     report.set_leases_complete(next == leases.end());
@@ -236,7 +240,8 @@ void RegionSession::report_claims(int interval_epochs) {
   wire::LeaseReport report;
   split_rows(
       shared_.links.list_due_reports(region_, interval_epochs), *report.mutable_claims(),
-      [&] { stream_->enqueue_payload(report.SerializeAsString()); }, report_budget_bytes);
+      [&] { stream_->enqueue_payload(report.SerializeAsString()); },
+      get_report_budget_bytes(self_));
 }
 
 void RegionSession::require_term() {

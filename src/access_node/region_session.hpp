@@ -19,8 +19,8 @@ struct MessageCounters {
 
 /// What the sessions of all regions share.
 struct SharedState {
-  explicit SharedState(const Tunables& tunables)
-      : lease_duration(tunables.lease_epochs * epoch_duration), links(tunables) {}
+  SharedState(const Tunables& tunables, const Payload& payload)
+      : lease_duration(tunables.lease_epochs * epoch_duration), links(tunables, payload) {}
 
   Duration lease_duration;
   LinkTable links;

@@ -26,6 +26,10 @@ Json describe_payloads(const Network& network) {
   Json payloads = Json::array();
   for (const Payload& payload : network.payloads) {
     payloads.push_back({{"name", payload.name},
+                        {"beam_columns", payload.beam_columns},
+                        {"beam_rows", payload.beam_rows},
+                        {"bandwidth_mhz", payload.bandwidth.get_mhz()},
+                        {"zenith_snr_db", payload.zenith_snr_db},
                         {"feeder_bps", encode_limit(payload.feeder_bps)},
                         {"inter_satellite_links", payload.has_inter_satellite_links},
                         {"access_nodes", Json::array()}});
@@ -35,6 +39,16 @@ Json describe_payloads(const Network& network) {
       payloads[number - 1]["access_nodes"].push_back(network.get_satellite_id(index));
   }
   return payloads;
+}
+
+Json describe_terminal_types(const Network& network) {
+  Json types = Json::array();
+  for (const TerminalType& type : network.terminal_types) {
+    types.push_back({{"name", type.name},
+                     {"receive_gain_db", type.receive_gain_db},
+                     {"diameter_wavelengths", type.diameter_wavelengths}});
+  }
+  return types;
 }
 
 Json describe_regions(const Network& network) {
@@ -85,6 +99,7 @@ Json describe_network(const Deployment& deployment, Time now) {
           {"access_nodes", std::move(access_nodes)},
           {"gateways", describe_gateways(network, now)},
           {"payloads", describe_payloads(network)},
+          {"terminal_types", describe_terminal_types(network)},
           {"populations", describe_populations(deployment.world)},
           {"regions", describe_regions(network)}};
 }

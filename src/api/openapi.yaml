@@ -912,7 +912,7 @@ components:
     Network:
       type: object
       required: [scenario, version, start, duration_s, user_count, satellite_count, access_nodes,
-                 gateways, payloads, populations, regions]
+                 gateways, payloads, terminal_types, populations, regions]
       properties:
         scenario: {type: string}
         version: {type: string, description: "Changes with the rest of this description, while the cluster runs"}
@@ -938,12 +938,26 @@ components:
           type: array
           items:
             type: object
-            required: [name, feeder_bps, inter_satellite_links, access_nodes]
+            required: [name, beam_columns, beam_rows, bandwidth_mhz, zenith_snr_db, feeder_bps,
+                       inter_satellite_links, access_nodes]
             properties:
               name: {type: string}
+              beam_columns: {type: integer}
+              beam_rows: {type: integer}
+              bandwidth_mhz: {type: number}
+              zenith_snr_db: {type: number}
               feeder_bps: {type: integer, format: int64, nullable: true, description: Null if unlimited}
               inter_satellite_links: {type: boolean}
               access_nodes: {$ref: "#/components/schemas/Integers"}
+        terminal_types:
+          type: array
+          items:
+            type: object
+            required: [name, receive_gain_db, diameter_wavelengths]
+            properties:
+              name: {type: string}
+              receive_gain_db: {type: number}
+              diameter_wavelengths: {type: number}
         populations: {type: array, items: {$ref: "#/components/schemas/Population"}}
         regions:
           type: array

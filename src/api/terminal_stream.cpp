@@ -31,7 +31,9 @@ Json describe_link(const Network& network, const wire::LinkSnapshot& link) {
           {"region", link.region()},
           {"term", link.term()},
           {"origin", history::get_name(to_id<GrantOrigin>(link.origin()))},
-          {"rate_bps", unit_count * get_unit_rate_bps(link.cqi())},
+          {"rate_bps",
+           unit_count * get_unit_rate_bps(link.cqi(), network.get_bandwidth(to_id<AccessNodeId>(
+                                                          link.access_node())))},
           {"expiry_s", link.has_expiry_us() ? Json(to_seconds(Time(link.expiry_us()))) : Json()},
           {"ranges", std::move(ranges)}};
 }

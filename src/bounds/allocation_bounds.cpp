@@ -19,8 +19,8 @@ constexpr std::size_t max_column_count = 100'000;
 double compute_surplus(const UserGroup& group, std::span<const double> prices) {
   double price_per_bps = std::numeric_limits<double>::infinity();
   for (const BeamOption& option : group.options) {
-    price_per_bps =
-        std::min(price_per_bps, prices[option.get_beam_key()] / get_unit_rate_bps(option.cqi));
+    price_per_bps = std::min(price_per_bps, prices[option.get_beam_key()] /
+                                                get_unit_rate_bps(option.cqi, option.bandwidth));
   }
   double surplus = 0;
   for (const RateRange& user : group.users) {
@@ -64,7 +64,7 @@ double compute_traffic_bound_bps(const AllocationProblem& problem) {
   for (const UserGroup* group : partition.congested) {
     const int demand_row = program.add_row(group->total_cap_bps / scale_bps);
     for (const BeamOption& option : group->options) {
-      const double unit_rate = get_unit_rate_bps(option.cqi) / scale_bps;
+      const double unit_rate = get_unit_rate_bps(option.cqi, option.bandwidth) / scale_bps;
       const int column = program.add_column(unit_rate);
       program.add_coefficient(static_cast<int>(option.get_beam_key()), column, 1);
       program.add_coefficient(demand_row, column, unit_rate);

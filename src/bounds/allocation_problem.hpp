@@ -15,9 +15,11 @@ struct BeamOption {
   AccessNodeId node{};
   BeamIndex beam = 0;
   Cqi cqi = 0;
+  Bandwidth bandwidth;
+  std::uint8_t beams_per_node = default_beam_count;  ///< The same in all options of a problem.
 
   /// Returns an index that is unique among the beams of all access nodes.
-  std::uint32_t get_beam_key() const { return to_index(node) * beams_per_satellite + beam; }
+  std::uint32_t get_beam_key() const { return to_index(node) * beams_per_node + beam; }
   auto operator<=>(const BeamOption&) const = default;
   friend std::size_t hash_value(const BeamOption& option) {
     return option.get_beam_key() * (max_cqi + 1) + option.cqi;

@@ -74,7 +74,8 @@ std::optional<double> solve_backhaul_program(const AllocationProblem& problem,
       if (is_new) beam_row->second = program.add_row(units_per_beam);
       const int column = backhaul.add_traffic(option.node, group.total_cap_bps);
       program.add_coefficient(demand_row, column, 1);
-      program.add_coefficient(beam_row->second, column, scale_bps / get_unit_rate_bps(option.cqi));
+      program.add_coefficient(beam_row->second, column,
+                              scale_bps / get_unit_rate_bps(option.cqi, option.bandwidth));
     }
   }
   return backhaul.find_maximum_bps();

@@ -65,7 +65,8 @@ GroupPartition remove_trivial_groups(const AllocationProblem& problem) {
     std::vector<double> loads_units(problem.get_beam_key_limit());
     for (const UserGroup* group : partition.congested) {
       for (const BeamOption& option : group->options) {
-        loads_units[option.get_beam_key()] += group->total_cap_bps / get_unit_rate_bps(option.cqi);
+        loads_units[option.get_beam_key()] +=
+            group->total_cap_bps / get_unit_rate_bps(option.cqi, option.bandwidth);
       }
     }
     move_uncongested_groups(partition,
@@ -94,7 +95,7 @@ std::vector<double> compute_beam_prices(std::span<const UserGroup* const> groups
       double weight = 0;
       for (std::size_t index = 0; index < options.size(); ++index) {
         flows[index] *= flow_factors[options[index].get_beam_key()];
-        weight += flows[index] * get_unit_rate_bps(options[index].cqi);
+        weight += flows[index] * get_unit_rate_bps(options[index].cqi, options[index].bandwidth);
       }
       const double scale =
           objective == Objective::total_rate
@@ -104,7 +105,7 @@ std::vector<double> compute_beam_prices(std::span<const UserGroup* const> groups
       for (const BeamOption& option : options) {
         const double units = *flows * scale;
         loads_units[option.get_beam_key()] += units;
-        *flows++ = std::max(units * get_unit_rate_bps(option.cqi), min_flow_bps);
+        *flows++ = std::max(units * get_unit_rate_bps(option.cqi, option.bandwidth), min_flow_bps);
       }
     }
     for (std::uint32_t key = 0; key < beam_key_limit; ++key) {

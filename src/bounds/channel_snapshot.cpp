@@ -1,5 +1,7 @@
 #include "bounds/channel_snapshot.hpp"
 
+#include <bit>
+
 namespace skylease::bounds {
 
 ChannelSnapshot::ChannelSnapshot(const Network& network, Epoch epoch,
@@ -16,20 +18,22 @@ ChannelSnapshot::ChannelSnapshot(const Network& network, Epoch epoch,
   }
 }
 
-const std::vector<BeamOption>& ChannelSnapshot::find_options(const Vec3& position,
-                                                             double shadowing_db,
+const std::vector<BeamOption>& ChannelSnapshot::find_options(const Vec3& position, double loss_db,
                                                              const Fade& fade) {
   const TileCoverage& coverage = get_coverage(get_tile(position));
   options_.resize(coverage.beams.size());
   std::size_t option_count = 0;
   for (const auto& [node, signal] : coverage.beams) {
-    const Cqi cqi = get_true_satellite_cqi(signal.clear_sky_snr_db, shadowing_db, fade);
-    if (cqi > 0) options_[option_count++] = {node, signal.beam, cqi};
+    const Cqi cqi = get_true_satellite_cqi(signal.clear_sky_snr_db, loss_db, fade);
+    if (cqi > 0)
+      options_[option_count++] = {node, signal.beam, cqi, network_.get_bandwidth(node),
+                                  beams_per_node_};
   }
   options_.resize(option_count);
   for (const AccessNodeId node : coverage.cells) {
-    const Cqi cqi = get_true_cell_cqi(network_.get_cell(node), position, shadowing_db, fade);
-    if (cqi > 0) options_.push_back({node, 0, cqi});
+    const Cqi cqi = get_true_cell_cqi(network_.get_cell(node), position,
+                                      loss_db - network_.get_max_receive_gain_db(), fade);
+    if (cqi > 0) options_.push_back({node, 0, cqi, {}, beams_per_node_});
   }
   return options_;
 }
@@ -42,9 +46,8 @@ const ChannelSnapshot::TileCoverage& ChannelSnapshot::get_coverage(TileId tile) 
   const Penalties penalties = interval_.compute_penalties(centre);
   for (const auto& [node, frame] : frames_) {
     if (!is_above_mask(frame, centre) || penalties.is_avoided(node)) continue;
-    const BeamMask beams = get_covering_beams(frame, centre);
-    for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
-      if ((beams >> beam & 1) == 0) continue;
+    for (BeamMask beams = get_covering_beams(frame, centre); beams != 0; beams &= beams - 1) {
+      const auto beam = static_cast<BeamIndex>(std::countr_zero(beams));
       coverage.beams.push_back(
           {node,
            {beam, get_clear_sky_snr_db(frame, centre, beam) - penalties.get_penalty_db(node)}});

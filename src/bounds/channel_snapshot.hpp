@@ -19,10 +19,11 @@ class ChannelSnapshot {
       const std::function<bool(AccessNodeId)>& is_operating = [](AccessNodeId) { return true; });
 
   /// Returns the options in ascending order. The result is valid until the next call.
-  const std::vector<BeamOption>& find_options(const Vec3& position, double shadowing_db,
+  /// `loss_db` is like `UserProfile::get_lasting_loss_db`.
+  const std::vector<BeamOption>& find_options(const Vec3& position, double loss_db,
                                               const Fade& fade);
   std::uint32_t get_beam_key_limit() const {
-    return network_.get_access_node_count() * beams_per_satellite;
+    return network_.get_access_node_count() * beams_per_node_;
   }
 
  private:
@@ -34,6 +35,7 @@ class ChannelSnapshot {
   const TileCoverage& get_coverage(TileId tile);
 
   const Network& network_;
+  std::uint8_t beams_per_node_ = network_.get_max_beam_count();
   IntervalFrames interval_;
   std::vector<std::pair<AccessNodeId, SatelliteFrame>> frames_;
   std::vector<AccessNodeId> cells_;

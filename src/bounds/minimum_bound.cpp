@@ -40,7 +40,8 @@ Links find_links(const Network& network, std::span<const MinimumClass> classes, 
     const MinimumClass& users = classes[index];
     if (users.weight == 0) continue;
     for (const BeamOption& option : channel.find_options(users.position, users.loss_db, {})) {
-      links.push_back({index, option, 1.0 * get_required_units(users.min_rate_bps, option.cqi)});
+      links.push_back({index, option,
+                       1.0 * get_required_units(users.min_rate_bps, option.cqi, option.bandwidth)});
     }
   }
   return links;

@@ -30,8 +30,7 @@ double compute_streamed_traffic_bound_bps(ChannelSnapshot& channel,
   }
   TrafficDual dual(remove_trivial_groups(coarse_problem).congested, channel.get_beam_key_limit());
   for (const UserDemand& user : users) {
-    dual.add_demand(channel.find_options(user.position, user.shadowing_db, user.fade),
-                    user.rate_bps);
+    dual.add_demand(channel.find_options(user.position, user.loss_db, user.fade), user.rate_bps);
   }
   return dual.get_bound_bps();
 }

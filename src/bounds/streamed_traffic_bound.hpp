@@ -9,7 +9,7 @@ namespace skylease::bounds {
 struct UserDemand {
   Vec3 position;
   Fade fade;
-  float shadowing_db = 0;
+  float loss_db = 0;
   std::uint32_t rate_bps = 0;
 };
 

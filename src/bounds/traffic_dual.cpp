@@ -24,8 +24,8 @@ void TrafficDual::add_demand(std::span<const BeamOption> options, double rate_bp
   if (options.empty()) return;
   double lowest_cost = 1;
   for (const BeamOption& option : options) {
-    lowest_cost = std::min(lowest_cost,
-                           unit_prices_bps_[option.get_beam_key()] / get_unit_rate_bps(option.cqi));
+    lowest_cost = std::min(lowest_cost, unit_prices_bps_[option.get_beam_key()] /
+                                            get_unit_rate_bps(option.cqi, option.bandwidth));
   }
   dual_bps_ += rate_bps * (1 - lowest_cost);
   covered_demand_bps_ += rate_bps;

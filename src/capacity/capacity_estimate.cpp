@@ -135,7 +135,7 @@ std::vector<Request> list_requests(const World& world, const Network& network,
     // As in the ledger, the loss is quantized and excludes rain.
     const AdmissionLoad load{.tile = get_tile(position),
                              .terms = schedule.front().terms,
-                             .loss_db = round_up_loss(profile.shadowing_db),
+                             .loss_db = round_up_loss(profile.get_lasting_loss_db(network)),
                              .is_moving = profile.is_moving};
     requests.push_back({.arrival = profile.arrival,
                         .user = user,

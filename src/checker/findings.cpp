@@ -58,7 +58,7 @@ class RunAnalysis {
 
   Findings take_findings() {
     analyze_hosts();
-    std::exchange(admitted_loads_, {}).check_capacity(findings_.violations);
+    std::exchange(admitted_loads_, {}).check_capacity(context_.network, findings_.violations);
     compare_holdings();
     check_backhaul(context_, findings_.violations);
     granted_terms_.check_terms(control_plane_.terms, findings_.violations);
@@ -192,7 +192,7 @@ class RunAnalysis {
     return !epochs.is_empty() &&
            std::ranges::any_of(list_window_keys(holdings_, node), [&](PartitionKey key) {
              return std::ranges::any_of(holdings_.read_rows(key), [&](const Holding& row) {
-               return epochs.overlaps_span({row.start_epoch, row.end_epoch});
+               return epochs.overlaps_span({row.start_epoch, row.get_end_epoch()});
              });
            });
   }

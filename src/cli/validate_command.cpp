@@ -7,6 +7,7 @@
 #include "cli/commands.hpp"
 #include "deployment/deployment.hpp"
 #include "scenario/gateway_capacity.hpp"
+#include "scenario/payload_capacity.hpp"
 #include "scenario/survey.hpp"
 #include "scenario/utc_time.hpp"
 
@@ -81,6 +82,29 @@ ordered_json describe_populations(const Validation& validation) {
   return populations;
 }
 
+ordered_json describe_payloads(const Network& network) {
+  ordered_json payloads = ordered_json::object();
+  for (const auto& [satellite_count, rate_bps] : estimate_payload_capacities(network)) {
+    const Payload& payload = network.payloads[payloads.size()];
+    payloads[payload.name] = {{"satellite_count", satellite_count},
+                              {"beam_count", payload.get_beam_count()},
+                              {"capacity_gbps", rate_bps / 1e9}};
+  }
+  return payloads;
+}
+
+void print_payloads(const Network& network) {
+  auto payload = network.payloads.begin();
+  for (const auto& [satellite_count, rate_bps] : estimate_payload_capacities(network)) {
+    if (satellite_count > 0) {
+      fmt::print("Payload:      {}; satellites: {}; {} beams of {} MHz carry {:.3g} Gbit/s\n",
+                 payload->name, satellite_count, payload->get_beam_count(),
+                 payload->bandwidth.get_mhz(), rate_bps / 1e9);
+    }
+    ++payload;
+  }
+}
+
 void print_json(const Validation& validation) {
   const Deployment& deployment = validation.deployment;
   const Network& network = deployment.network;
@@ -106,6 +130,7 @@ void print_json(const Validation& validation) {
       {"estimated_cores", validation.estimate_cores()},
       {"estimated_memory_mib", validation.estimate_memory_mib()},
       {"median_pass_s", median_pass_s ? ordered_json(*median_pass_s) : ordered_json()},
+      {"payloads", describe_payloads(network)},
       {"populations", describe_populations(validation)},
       {"unsurvivable_failures", validation.failures},
       {"warnings", deployment.scenario.warnings},
@@ -136,6 +161,7 @@ void print_counts(const Validation& validation) {
   fmt::print("Satellites:   {}; {}\n", network.satellites.size(),
              median_pass_s ? fmt::format("median pass {:.1f} min", *median_pass_s / 60)
                            : "no complete pass in 2 hours");
+  print_payloads(network);
   fmt::print("Ground cells: {}\n", network.cells.size());
   fmt::print("Gateways:     {}; zones: {}\n", network.gateways.size(), network.zones.size());
   fmt::print("Controllers:  {}; regions: {}\n", network.controllers.size(), network.regions.size());

@@ -155,6 +155,7 @@ struct ExternalRecord {
   std::int32_t lat_microdeg = 0;
   std::int32_t lon_microdeg = 0;
   ServiceTerms terms;
+  std::uint8_t terminal_type_number = 0;  ///< See `Network::get_terminal_type`.
 };
 
 /// The name that an application gave its terminal. An empty one removes the name.

@@ -23,26 +23,37 @@ double compute_max_footprint_radius_km(const Network& network, double mask_deg) 
   return footprint_angle * earth_radius_km;
 }
 
+/// As a fraction of the footprint's radius.
+double find_max_beam_diameter(const Network& network) {
+  double diameter = 0;
+  for (std::size_t index = 0; index < network.satellites.size(); ++index) {
+    const Payload& payload = network.get_payload(network.get_satellite_id(index));
+    diameter = std::max(diameter,
+                        get_beam_grid(payload.beam_columns, payload.beam_rows).get_max_diameter());
+  }
+  return diameter;
+}
+
 }  // namespace
 
 BeamReach::BeamReach(const Network& network) : network_(network) { handle_network_change(); }
 
 void BeamReach::handle_network_change() {
   const double radius_km = compute_max_footprint_radius_km(network_, network_.elevation_mask_deg);
-  max_beam_diameter_km_ = max_beam_diameter_per_footprint_radius * radius_km;
-  reach_km_ = has_feeder_limits(network_) ? 2 * radius_km : max_beam_diameter_km_;
+  footprint_radius_km_ = radius_km;
+  const double max_beam_diameter_km = find_max_beam_diameter(network_) * radius_km;
+  reach_km_ = has_feeder_limits(network_) ? 2 * radius_km : max_beam_diameter_km;
   if (has_bent_pipes(network_) && has_gateway_limits(network_))
     reach_km_ = 2 * (radius_km + compute_max_footprint_radius_km(network_, feeder_mask_deg));
   min_dot_product_ = get_min_dot_product(reach_km_);
-  max_shared_distance_km_ = max_beam_diameter_km_;
+  max_shared_distance_km_ = max_beam_diameter_km;
   for (const GroundCell& cell : network_.cells)
     max_shared_distance_km_ = std::max(max_shared_distance_km_, 2 * cell.radius_km);
   regions_.assign(network_.regions.size(), {});
 }
 
 double BeamReach::get_mean_satellites_in_view() const {
-  const double footprint_angle =
-      max_beam_diameter_km_ / max_beam_diameter_per_footprint_radius / earth_radius_km;
+  const double footprint_angle = footprint_radius_km_ / earth_radius_km;
   return network_.satellites.size() * (1 - std::cos(footprint_angle)) / 2;
 }
 

@@ -36,7 +36,7 @@ class BeamReach {
   std::vector<Vec3> sample_region(RegionId region) const;
 
   const Network& network_;
-  double max_beam_diameter_km_ = 0;
+  double footprint_radius_km_ = 0;
   double max_shared_distance_km_ = 0;  ///< The diameter of the widest beam or cell.
   double reach_km_ = 0;
   double min_dot_product_ = 0;

@@ -23,7 +23,7 @@ struct AdmissionLoad {
   ServiceTerms terms;
   float loss_db = 0;                     ///< The user's lasting loss on all links.
   std::optional<AccessNodeId> cell;      ///< The nearest cell that covers the user.
-  float cell_snr_db = cell_edge_snr_db;  ///< `get_cell_snr_db` at the user's position.
+  float cell_snr_db = cell_edge_snr_db;  ///< The planned one at the user's position.
   float rain_loss_db = 0;  ///< The further loss on satellite links that the user reports now.
   std::optional<AccessNodeId> backup_cell;  ///< The second nearest. It counts only beside `cell`.
   float backup_cell_snr_db = cell_edge_snr_db;

@@ -87,7 +87,7 @@ AdmissionLoad CellLocator::assign_cell(AdmissionLoad load, const LatLon& positio
     const std::optional<double> snr_db = find_lasting_snr_db(id, point);
     if (!snr_db) continue;
     load.backup_cell = id;
-    load.backup_cell_snr_db = static_cast<float>(*snr_db);
+    load.backup_cell_snr_db = static_cast<float>(*snr_db + network_.get_max_receive_gain_db());
     backup_km = distance_km;
     if (backup_km >= nearest_km) continue;
     std::swap(load.cell, load.backup_cell);

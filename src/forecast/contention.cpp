@@ -61,7 +61,7 @@ class PassUnion {
 class WeightSums {
  public:
   void reset(const Network& network, const LocalSky& sky) {
-    beams_.assign(sky.get_satellite_count() * beams_per_satellite, 0);
+    beams_.assign(sky.get_satellite_count() * sky.get_routes().beams_per_slot, 0);
     feeders_.assign(sky.get_routes().by_slot.size(), 0);
     gateways_.assign(feeders_.empty() ? 0 : network.gateways.size(), 0);
   }
@@ -69,7 +69,7 @@ class WeightSums {
   void add_weight(TileLinks links, float weight) {
     for (const TileLink& link : links) beams_[link.beam_index] += weight;
     if (links.routes == nullptr) return;
-    for (const TileLink& link : links) feeders_[link.get_slot()] += weight;
+    for (const TileLink& link : links) feeders_[links.get_slot(link)] += weight;
     for (const GatewayId gateway : list_gateways(links)) gateways_[to_index(gateway)] += weight;
   }
 
@@ -81,7 +81,7 @@ class WeightSums {
     if (links.routes == nullptr)
       return sum_capacity(links, efficiency, Constraint::minimums, get_units);
     const auto get_feeder_kbps = [&](const TileLink& link) {
-      return links.get_route(link).feeder_kbps * weight / feeders_[link.get_slot()];
+      return links.get_route(link).feeder_kbps * weight / feeders_[links.get_slot(link)];
     };
     const auto get_gateway_kbps = [&](GatewayId gateway) {
       return links.get_gateway_kbps(gateway) * weight / gateways_[to_index(gateway)];

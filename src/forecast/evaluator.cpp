@@ -23,7 +23,7 @@ Evaluator::Evaluator(const Network& network, const Tunables& tunables,
                      std::optional<RegionId> region, const ForecastHorizon& horizon)
     : network_(network),
       region_(region),
-      unit_costs_(tunables),
+      unit_costs_(network, tunables),
       reservations_(network, tunables, horizon,
                     region ? Constraint::floors : Constraint::minimums) {}
 
@@ -171,9 +171,7 @@ BottleneckKind Evaluator::test_link_limit(const TileAccount& account,
   double beam_bps = 0;
   double rate_bps = 0;
   for (int rank = 0; rank < std::min<int>(load.terms.max_links, max_links_per_user); ++rank) {
-    const Cqi cqi = get_cqi(account.outlook.link_snrs_db[rank] -
-                            unit_costs_.get_charged_satellite_loss_db(load));
-    const double link_bps = double{units_per_beam} * get_unit_rate_bps(cqi);
+    const double link_bps = unit_costs_.get_beam_rate_bps(load, account.outlook.link_snrs_db[rank]);
     beam_bps += link_bps;
     rate_bps += std::min(link_bps, 1000 * account.outlook.min_feeder_kbps);
   }

@@ -9,14 +9,15 @@ namespace skylease::forecast {
 inline constexpr float sampling_margin = 0.005F;
 
 /// Returns the reference units that `links` carry under `constraint` with `get_units(link)` each,
-/// whatever their routes.
+/// whatever their backhaul.
 template <typename GetUnits>
 double sum_capacity(TileLinks links, const Efficiency& efficiency, Constraint constraint,
                     GetUnits get_units) {
   double total = 0;
   double largest = 0;
   for (const TileLink& link : links) {
-    const double capacity = get_units(link) * efficiency[link.snr_bin];
+    double capacity = get_units(link) * efficiency[link.snr_bin];
+    if (links.routes != nullptr) capacity *= links.get_route(link).bandwidth_scale;
     total += capacity;
     largest = std::max(largest, capacity);
   }
@@ -59,7 +60,7 @@ class BeamLedger {
   }
   void add_free_units(const TileLink& link, float units) {
     if (link.beam_index >= free_units_.size())
-      free_units_.resize(link.beam_index + beams_per_satellite, empty_beam_units_);
+      free_units_.resize(link.beam_index + default_beam_count, empty_beam_units_);
     free_units_[link.beam_index] += units;
   }
 

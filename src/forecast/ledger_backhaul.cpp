@@ -21,7 +21,7 @@ void add_to_entry(std::vector<double>& entries, std::size_t index, double value)
 double BeamLedger::get_feeder_balance_kbps(TileLinks links, const TileLink& link,
                                            double usable_fraction) const {
   return usable_fraction * links.get_route(link).feeder_kbps -
-         get_entry(used_feeder_kbps_, link.get_slot());
+         get_entry(used_feeder_kbps_, links.get_slot(link));
 }
 
 double BeamLedger::get_gateway_balance_kbps(TileLinks links, GatewayId gateway,
@@ -62,7 +62,8 @@ void BeamLedger::reserve_routed_load(TileLinks links, const Efficiency& efficien
   const auto add_loads = [&](const RouteRoom::Loads& loads, double scale) {
     for (std::size_t index = 0; index < links.size(); ++index) {
       const double link_load = scale * loads.by_link[index];
-      amounts[index] += static_cast<float>(link_load / efficiency[links[index].snr_bin]);
+      amounts[index] +=
+          static_cast<float>(link_load / efficiency.get_link_efficiency(links, links[index]));
       amounts[links.size() + index] += static_cast<float>(link_load * efficiency.kbps_per_unit);
     }
     for (std::size_t index = 0; index < loads.by_gateway.size(); ++index) {
@@ -88,7 +89,7 @@ void BeamLedger::reserve_routed_load(TileLinks links, const Efficiency& efficien
 void BeamLedger::add_backhaul_use(TileLinks links, std::span<const float> reservation, int sign) {
   std::size_t index = links.size();
   for (const TileLink& link : links)
-    add_to_entry(used_feeder_kbps_, link.get_slot(), sign * reservation[index++]);
+    add_to_entry(used_feeder_kbps_, links.get_slot(link), sign * reservation[index++]);
   for (const GatewayId gateway : list_gateways(links))
     add_to_entry(used_gateway_kbps_, to_index(gateway), sign * reservation[index++]);
 }
@@ -109,7 +110,8 @@ Bottleneck BeamLedger::find_bottleneck(TileLinks links, const Efficiency& effici
   const auto get_units = [&](const TileLink& link) { return get_free_units(link); };
   const auto get_feeder_units = [&](const TileLink& link) {
     const double kbps = std::max(get_feeder_balance_kbps(links, link, fraction), 0.0);
-    return std::min(get_units(link), kbps / efficiency.kbps_per_unit / efficiency[link.snr_bin]);
+    return std::min(get_units(link),
+                    kbps / efficiency.kbps_per_unit / efficiency.get_link_efficiency(links, link));
   };
   if (sum_capacity(links, efficiency, constraint_, get_units) < load)
     return {BottleneckKind::downlink};

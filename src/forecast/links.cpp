@@ -8,12 +8,16 @@
 namespace skylease::forecast {
 
 bool has_routes(const Network& network) {
-  return has_bent_pipes(network) || has_feeder_limits(network);
+  return has_bent_pipes(network) || has_feeder_limits(network) ||
+         std::ranges::any_of(network.payloads, [](const Payload& payload) {
+           return payload.bandwidth != Bandwidth{};
+         });
 }
 
 std::optional<Route> find_route(const Network& network, const SatelliteMotion& motion) {
   const auto& [satellite, start, end] = motion;
-  Route route{to_limit_kbps(get_feeder_bps(network, satellite))};
+  Route route{to_limit_kbps(get_feeder_bps(network, satellite)),
+              network.get_bandwidth(satellite).get_scale()};
   if (!is_bent_pipe(network, satellite)) return route;
   for (std::size_t index = 0; index < network.gateways.size(); ++index) {
     if (sees_gateway(network.gateways[index], get_epoch(start->time), start->position,

@@ -27,9 +27,11 @@ inline double to_limit_kbps(std::optional<std::uint64_t> limit_bps) {
   return limit_bps ? usable_backhaul_fraction * *limit_bps / 1000 : unlimited_kbps;
 }
 
-/// The backhaul of one satellite in one avoidance interval.
+/// The backhaul and bandwidth of one satellite in one avoidance interval.
 struct Route {
   double feeder_kbps = unlimited_kbps;
+  /// Loads are in units of the default bandwidth, and a unit of this satellite is so many of them.
+  double bandwidth_scale = 1;
   /// Those that a bent pipe sees, ascending. Other satellites have none, and use the `GatewayPool`.
   std::vector<GatewayId> gateways;
 };
@@ -44,14 +46,13 @@ struct Routes {
   const Routes* get_pointer() const { return by_slot.empty() ? nullptr : this; }
 
   const Network* network = nullptr;
+  std::uint32_t beams_per_slot = network ? network->get_max_beam_count() : default_beam_count;
   std::vector<Route> by_slot;
 };
 
 /// A tile's link to one satellite.
 struct TileLink {
-  std::uint32_t get_slot() const { return beam_index / beams_per_satellite; }
-
-  /// `slot * beams_per_satellite + beam`. Slots number the satellites that one sample has used.
+  /// `slot * beams_per_slot + beam`. Slots number the satellites that one sample has used.
   std::uint32_t beam_index : 24 = 0;
   std::uint32_t snr_bin : 8 = 0;
 };
@@ -61,8 +62,11 @@ struct TileLinks : std::span<const TileLink> {
   TileLinks(std::span<const TileLink> links, const Routes& instant_routes)
       : span(links), routes(instant_routes.get_pointer()) {}
 
-  /// Requires `routes`, like the next.
-  const Route& get_route(const TileLink& link) const { return routes->by_slot[link.get_slot()]; }
+  /// Requires `routes`, like the next two.
+  std::uint32_t get_slot(const TileLink& link) const {
+    return link.beam_index / routes->beams_per_slot;
+  }
+  const Route& get_route(const TileLink& link) const { return routes->by_slot[get_slot(link)]; }
   double get_gateway_kbps(GatewayId gateway) const {
     return to_limit_kbps(routes->network->get_gateway(gateway).capacity_bps);
   }
@@ -99,6 +103,12 @@ class LinkLists {
 
 /// The reference units of a tile's load that one unit of a beam carries, by SNR bin.
 struct Efficiency : std::array<float, snr_bin_count> {
+  /// Returns the entry for `link`, one of `links`, in units of its own bandwidth.
+  double get_link_efficiency(TileLinks links, const TileLink& link) const {
+    return (*this)[link.snr_bin] *
+           (links.routes != nullptr ? links.get_route(link).bandwidth_scale : 1);
+  }
+
   float kbps_per_unit = 0;  ///< The backhaul that one reference unit takes.
 };
 

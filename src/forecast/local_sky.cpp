@@ -3,7 +3,10 @@
 namespace skylease::forecast {
 
 LocalSky::LocalSky(const Network& network, Epoch epoch, std::span<const AccessNodeId> satellites)
-    : network_(&network), routes_{&network}, interval_(network, epoch, satellites) {
+    : network_(&network),
+      bin_offset_db_(get_bin_offset_db(network)),
+      routes_{&network},
+      interval_(network, epoch, satellites) {
   frames_.reserve(satellites.size());
   set_epoch(epoch);
 }
@@ -41,9 +44,13 @@ void LocalSky::append_links(const Vec3& centre, const Penalties& penalties,
     if (!is_above_mask(frame, centre)) continue;
     const float penalty_db = penalties.get_penalty_db(satellite);
     if (penalty_db == avoidance_penalty_db) continue;
-    const auto [beam, snr_db] = table != nullptr ? table->estimate_primary_beam(frame, centre)
-                                                 : find_primary_beam(frame, centre);
-    links.push_back({index * beams_per_satellite + beam, get_snr_bin(snr_db - penalty_db)});
+    const auto [beam, snr_db] = table != nullptr
+                                    ? table->estimate_primary_beam(frame, centre, bin_offset_db_)
+                                    : find_primary_beam(frame, centre);
+    const double bin_snr_db = snr_db - bin_offset_db_;
+    if (bin_snr_db >= lowest_bin_snr_db)
+      links.push_back(
+          {index * routes_.beams_per_slot + beam, get_snr_bin(bin_snr_db - penalty_db)});
   }
 }
 

@@ -33,6 +33,7 @@ class LocalSky {
 
  private:
   const Network* network_;
+  int bin_offset_db_;
   std::vector<std::pair<AccessNodeId, SatelliteFrame>> frames_;
   Routes routes_;  ///< Parallel to `frames_`, or empty.
   IntervalFrames interval_;

@@ -22,6 +22,7 @@ std::optional<Network> make_subset(const Network& network) {
                  .gso_avoidance_deg = network.gso_avoidance_deg,
                  .frequency_plan = FrequencyPlan::orthogonal,
                  .payloads = network.payloads,
+                 .terminal_types = network.terminal_types,
                  .gateways = network.gateways,
                  .regions = network.regions,
                  .region_runs = network.region_runs};

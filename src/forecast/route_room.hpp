@@ -27,8 +27,9 @@ class RouteRoom {
       : links_(links), constraint_(constraint) {
     const double units_per_kbps = 1 / std::max<double>(efficiency.kbps_per_unit, 1e-3);
     for (const TileLink& link : links) {
-      capacities_.push_back(std::min<double>(get_beam_units(link) * efficiency[link.snr_bin],
-                                             get_feeder_kbps(link) * units_per_kbps));
+      capacities_.push_back(std::min<double>(
+          get_beam_units(link) * efficiency[link.snr_bin] * links.get_route(link).bandwidth_scale,
+          get_feeder_kbps(link) * units_per_kbps));
     }
     for (const GatewayId gateway : index_gateways())
       gateway_parts_.push_back(get_gateway_kbps(gateway) * units_per_kbps);

@@ -58,7 +58,7 @@ std::optional<std::uint32_t> RegularSample::add_slot(AccessNodeId satellite) {
 void RegularSample::add_bands(FootprintTable& footprint_table) {
   for (; added_band_count_ < frames_.size(); ++added_band_count_) {
     if (!footprint_table.has_band(frames_[added_band_count_].band))
-      footprint_table.add_band(compute_frame(added_band_count_));
+      footprint_table.add_band(compute_frame(added_band_count_), get_bin_offset_db(*network_));
   }
 }
 
@@ -95,7 +95,15 @@ void RegularSample::append_links(TileId tile, const Vec3& centre,
   for (std::size_t index = 0; index < visible_count; ++index) {
     const std::uint32_t slot = visible_slots[index];
     const FootprintTable::Entry entry = footprint_table_->get_entry(frames_[slot], point);
-    links[first_index + index] = {slot * beams_per_satellite + entry.beam, entry.snr_bin};
+    links[first_index + index] = {slot * routes_.beams_per_slot + entry.beam, entry.snr_bin};
+  }
+  if (footprint_table_->has_entries_without_signal()) {
+    const auto lacks_signal = [](const TileLink& link) {
+      return link.snr_bin == FootprintTable::no_signal_bin;
+    };
+    links.erase(
+        std::remove_if(links.end() - std::ptrdiff_t(visible_count), links.end(), lacks_signal),
+        links.end());
   }
 }
 

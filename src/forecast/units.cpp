@@ -27,12 +27,26 @@ UnitProfile make_clear_sky_profile(double rate_kbps) {
   return profile;
 }
 
-UnitCosts::UnitCosts(const Tunables& tunables) : fade_margin_db_(tunables.fade_margin_db) {
+int get_bin_offset_db(const Network& network) {
+  return static_cast<int>(std::ceil(get_max_zenith_snr_db(network.payloads) -
+                                    default_zenith_snr_db + network.get_max_receive_gain_db()));
+}
+
+UnitCosts::UnitCosts(const Network& network, const Tunables& tunables)
+    : fade_margin_db_(tunables.fade_margin_db),
+      bin_offset_db_(get_bin_offset_db(network)),
+      table_size_((highest_table_snr_db + bin_offset_db_ - lowest_table_snr_db) * bins_per_db + 1),
+      bandwidths_(list_bandwidths(network.payloads, network.satellites)) {
   best_effort_table_.backhaul_kbps = tunables.best_effort_floor_kbps;
-  for (int index = 0; index < std::ssize(best_effort_table_); ++index) {
-    best_effort_table_[index] =
-        get_fractional_units(tunables.best_effort_floor_kbps, get_table_snr_db(index));
+  for (int index = 0; index < table_size_; ++index) {
+    best_effort_table_.satellite_units.push_back(
+        get_fractional_units(tunables.best_effort_floor_kbps, get_table_snr_db(index)));
   }
+}
+
+double UnitCosts::get_beam_rate_bps(const AdmissionLoad& load, double bin_snr_db) const {
+  const Cqi cqi = get_cqi(bin_snr_db + bin_offset_db_ - get_charged_satellite_loss_db(load));
+  return double{units_per_beam} * get_unit_rate_bps(cqi, bandwidths_.front());
 }
 
 UserCost UnitCosts::get_user_cost(const AdmissionLoad& load) {
@@ -41,12 +55,15 @@ UserCost UnitCosts::get_user_cost(const AdmissionLoad& load) {
   // Minimums are charged at the bottom of a bin and best effort at its middle.
   const double loss_db = load.loss_db + (has_minimum ? fade_margin_db_ : -0.5 / bins_per_db);
   const double satellite_loss_db = has_minimum ? get_charged_satellite_loss_db(load) : loss_db;
+  const int max_offset_db = max_loss_db + bin_offset_db_;
   const auto offset = static_cast<std::size_t>(
-      clamp_index((max_loss_db - satellite_loss_db) * bins_per_db, max_loss_db * bins_per_db));
+      clamp_index((max_offset_db - satellite_loss_db) * bins_per_db, max_offset_db * bins_per_db));
   const auto cell_index = static_cast<std::size_t>(clamp_index(
-      (load.cell_snr_db - loss_db - lowest_table_snr_db) * bins_per_db, table.size() - 1));
-  return {std::span<const double>(table).subspan(offset).first<snr_bin_count>(), table[cell_index],
-          table.backhaul_kbps};
+      (load.cell_snr_db - loss_db - lowest_table_snr_db) * bins_per_db, table_size_ - 1));
+  const std::vector<double>& cell_units =
+      table.cell_units.empty() ? table.satellite_units : table.cell_units;
+  return {std::span(table.satellite_units).subspan(offset).first<snr_bin_count>(),
+          cell_units[cell_index], table.backhaul_kbps};
 }
 
 const UnitCosts::Table& UnitCosts::get_min_rate_table(const ServiceTerms& terms) {
@@ -57,15 +74,30 @@ const UnitCosts::Table& UnitCosts::get_min_rate_table(const ServiceTerms& terms)
   const auto [entry, inserted] = min_rate_tables_.try_emplace(
       std::uint64_t{terms.min_rate_bps} << 1 | std::uint64_t{is_indivisible});
   Table& table = entry->second;
-  for (int index = 0; inserted && index < std::ssize(table); ++index) {
-    const Cqi cqi = get_charged_cqi(get_table_snr_db(index));
-    const std::uint32_t units = get_required_units(terms.min_rate_bps, cqi);
-    table.backhaul_kbps = std::max(table.backhaul_kbps, units * (get_unit_rate_bps(cqi) / 1000.0));
-    // A user with one link is also charged for the remainder of a beam that is full of such users.
-    const std::uint32_t users_per_beam = units_per_beam / units;
-    const std::uint32_t charged_units =
-        is_indivisible && users_per_beam > 0 ? units_per_beam / users_per_beam : units;
-    table[index] = charged_units;
+  if (!inserted) return table;
+  table.satellite_units = compute_min_rate_units(terms, bandwidths_, table.backhaul_kbps);
+  constexpr std::array<Bandwidth, 1> cell_bandwidths{};
+  if (!std::ranges::equal(bandwidths_, cell_bandwidths))
+    table.cell_units = compute_min_rate_units(terms, cell_bandwidths, table.backhaul_kbps);
+  return table;
+}
+
+std::vector<double> UnitCosts::compute_min_rate_units(const ServiceTerms& terms,
+                                                      std::span<const Bandwidth> bandwidths,
+                                                      double& backhaul_kbps) const {
+  std::vector<double> table(table_size_);
+  for (const Bandwidth bandwidth : bandwidths) {
+    for (int index = 0; index < table_size_; ++index) {
+      const Cqi cqi = get_charged_cqi(get_table_snr_db(index));
+      const std::uint32_t units = get_required_units(terms.min_rate_bps, cqi, bandwidth);
+      backhaul_kbps = std::max(backhaul_kbps, units * (get_unit_rate_bps(cqi, bandwidth) / 1000.0));
+      // A user with one link is also charged for the remainder of a beam that is full of such
+      // users.
+      const std::uint32_t users_per_beam = units_per_beam / units;
+      const std::uint32_t charged_units =
+          terms.max_links == 1 && users_per_beam > 0 ? units_per_beam / users_per_beam : units;
+      table[index] = std::max(table[index], charged_units * bandwidth.get_scale());
+    }
   }
   return table;
 }

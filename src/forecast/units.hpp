@@ -5,12 +5,14 @@
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <span>
+#include <vector>
 
 #include "forecast/capacity_forecast.hpp"
 
 namespace skylease::forecast {
 
-/// Bin k holds clear-sky SNRs from `get_bin_snr_db(k)` up to the next bin.
+/// Bin k holds planned SNRs from `get_bin_snr_db(k) + get_bin_offset_db(network)` up to the next
+/// bin.
 using SnrBin = std::uint8_t;
 inline constexpr int lowest_bin_snr_db = -5;
 /// A user's loss is rounded up to a whole number of bins.
@@ -23,6 +25,10 @@ constexpr SnrBin get_snr_bin(double snr_db) {
 }
 
 constexpr double get_bin_snr_db(int bin) { return lowest_bin_snr_db + 1.0 * bin / bins_per_db; }
+
+/// Returns the shift by which the bins reach the highest planned SNR of `network`. No update
+/// changes it.
+int get_bin_offset_db(const Network& network);
 
 /// The size of a load is the number of units that it takes at this SNR, the footprint's median.
 inline constexpr double reference_snr_db = 13;
@@ -52,7 +58,7 @@ inline bool has_dedicated_copy(const ServiceTerms& terms) {
 /// Memoises units by service terms. A user's loss only shifts the window into a table.
 class UnitCosts {
  public:
-  explicit UnitCosts(const Tunables& tunables);
+  UnitCosts(const Network& network, const Tunables& tunables);
 
   /// A minimum takes whole units at its charged loss; best effort takes the floor's exact fraction.
   /// The result is valid until the next call.
@@ -62,13 +68,17 @@ class UnitCosts {
     return load.loss_db + std::max<double>(fade_margin_db_, load.rain_loss_db);
   }
 
+  /// Returns the least that a whole beam carries for the minimum of `load` at the SNR of a bin.
+  double get_beam_rate_bps(const AdmissionLoad& load, double bin_snr_db) const;
+
  private:
   static constexpr int max_loss_db = 24;
   static constexpr int lowest_table_snr_db = lowest_bin_snr_db - max_loss_db;
   static constexpr int highest_table_snr_db = get_cqi_threshold_db(max_cqi);
-  /// Units by SNR after loss, in steps of one bin.
-  struct Table
-      : std::array<double, (highest_table_snr_db - lowest_table_snr_db) * bins_per_db + 1> {
+  /// Units of the default bandwidth by SNR after loss, in steps of one bin.
+  struct Table {
+    std::vector<double> satellite_units;
+    std::vector<double> cell_units;  ///< Empty if they are the same.
     double backhaul_kbps = 0;
   };
 
@@ -77,8 +87,16 @@ class UnitCosts {
   }
 
   const Table& get_min_rate_table(const ServiceTerms& terms);
+  /// Returns the most that the minimum takes at any of `bandwidths`, and raises `backhaul_kbps`
+  /// likewise.
+  std::vector<double> compute_min_rate_units(const ServiceTerms& terms,
+                                             std::span<const Bandwidth> bandwidths,
+                                             double& backhaul_kbps) const;
 
   double fade_margin_db_;
+  int bin_offset_db_;
+  int table_size_;
+  std::vector<Bandwidth> bandwidths_;  ///< Of the satellites, ascending.
   Table best_effort_table_{};
   boost::unordered_flat_map<std::uint64_t, Table> min_rate_tables_;
 };

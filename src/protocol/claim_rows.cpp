@@ -5,8 +5,10 @@
 namespace skylease {
 namespace {
 
-constexpr std::uint32_t cqi_factor = beams_per_satellite;
+constexpr std::uint32_t cqi_factor = 16;
 constexpr std::uint32_t unit_factor = cqi_factor * (max_cqi + 1);
+/// The two high bits of a beam follow the unit count, so that the first 16 beams have short codes.
+constexpr std::uint32_t high_beam_factor = unit_factor << 14;
 constexpr std::uint32_t weight_factor = 8;
 
 std::uint32_t encode_floor(Floor floor) { return RowCodec<Floor>::encode_row(floor).front(); }
@@ -24,15 +26,17 @@ std::optional<Floor> decode_capped_floor(std::uint32_t value, std::uint32_t cap_
 }  // namespace
 
 auto RowCodec<Floor>::encode_row(const Floor& row) -> Values {
-  return {row.beam + row.cqi * cqi_factor + row.unit_count * unit_factor};
+  return {row.beam % cqi_factor + row.cqi * cqi_factor + row.unit_count * unit_factor +
+          row.beam / cqi_factor * high_beam_factor};
 }
 
 std::optional<Floor> RowCodec<Floor>::decode_row(const Values& values) {
-  const std::uint32_t unit_count = values[0] / unit_factor;
+  const std::uint32_t beam = values[0] % cqi_factor + values[0] / high_beam_factor * cqi_factor;
+  const std::uint32_t unit_count = values[0] % high_beam_factor / unit_factor;
   const auto cqi = static_cast<Cqi>(values[0] % unit_factor / cqi_factor);
-  if (unit_count > units_per_beam || (unit_count > 0 && cqi == 0)) return std::nullopt;
-  return Floor{static_cast<BeamIndex>(values[0] % cqi_factor), cqi,
-               static_cast<std::uint16_t>(unit_count)};
+  if (beam >= max_beams_per_node || unit_count > units_per_beam || (unit_count > 0 && cqi == 0))
+    return std::nullopt;
+  return Floor{static_cast<BeamIndex>(beam), cqi, static_cast<std::uint16_t>(unit_count)};
 }
 
 auto RowCodec<Claim>::encode_row(const Claim& row) -> Values {

@@ -33,7 +33,7 @@ float decode_loss(std::uint32_t steps) { return static_cast<float>(steps) / loss
 
 bool is_valid_share(std::uint32_t beam, std::uint32_t cqi, std::uint32_t floor_units,
                     std::uint32_t cap_units) {
-  return beam < beams_per_satellite && cqi <= max_cqi && floor_units <= cap_units &&
+  return beam < max_beams_per_node && cqi <= max_cqi && floor_units <= cap_units &&
          cap_units <= units_per_beam && (cqi > 0 || cap_units == 0);
 }
 
@@ -201,7 +201,7 @@ auto RowCodec<BeamLevel>::encode_row(const BeamLevel& row) -> Values {
 
 std::optional<BeamLevel> RowCodec<BeamLevel>::decode_row(const Values& values) {
   const auto [beam, level_units] = values;
-  if (beam >= beams_per_satellite || level_units > units_per_beam) return std::nullopt;
+  if (beam >= max_beams_per_node || level_units > units_per_beam) return std::nullopt;
   return BeamLevel{static_cast<BeamIndex>(beam), static_cast<std::uint16_t>(level_units)};
 }
 
@@ -211,7 +211,7 @@ auto RowCodec<ForeignLoad>::encode_row(const ForeignLoad& row) -> Values {
 
 std::optional<ForeignLoad> RowCodec<ForeignLoad>::decode_row(const Values& values) {
   const auto [beam, floor_units, fixed_units, elastic_count] = values;
-  if (beam >= beams_per_satellite || std::max(floor_units, fixed_units) > units_per_beam) {
+  if (beam >= max_beams_per_node || std::max(floor_units, fixed_units) > units_per_beam) {
     return std::nullopt;
   }
   return ForeignLoad{static_cast<BeamIndex>(beam), static_cast<std::uint16_t>(floor_units),

@@ -73,6 +73,7 @@ struct Grant {
   FloorStatus floor;
   /// Set on a decoded row if the next one has further ranges of the same grant.
   bool is_continued = false;
+  Bandwidth bandwidth;  ///< Of the access node. It is not sent, so the receiver sets it.
 
   Floor get_floor() const { return {beam, cqi, floor.unit_count}; }
 };

@@ -15,7 +15,7 @@ wire::UserGroup encode_group(BeamIndex beam, std::span<const UserId> users) {
 }
 
 std::optional<std::vector<UserId>> decode_group(const wire::UserGroup& group) {
-  if (group.beam() >= beams_per_satellite || group.user_deltas().empty()) return std::nullopt;
+  if (group.beam() >= max_beams_per_node || group.user_deltas().empty()) return std::nullopt;
   std::vector<UserId> users;
   users.reserve(group.user_deltas_size());
   std::uint32_t index = 0;

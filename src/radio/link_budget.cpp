@@ -19,11 +19,11 @@ double to_decibels(double ratio) { return 10 * std::numbers::log10e * std::log(r
 
 }  // namespace
 
-double get_satellite_snr_db(double altitude_km, double range_km, double sin_elevation,
-                            double beam_offset_squared) {
+double get_satellite_snr_db(double zenith_snr_db, double altitude_km, double range_km,
+                            double sin_elevation, double beam_offset_squared) {
   const double air_mass =
       1 / std::sqrt(sin_elevation * sin_elevation + 1 / (max_air_mass * max_air_mass));
-  return nadir_free_space_snr_db - 2 * to_decibels(range_km / altitude_km) -
+  return zenith_snr_db - 2 * to_decibels(range_km / altitude_km) -
          zenith_atmospheric_loss_db * air_mass - get_roll_off_db(beam_offset_squared);
 }
 

@@ -82,9 +82,10 @@ Documents::Documents(const TextFile& root, const std::filesystem::path& director
 
 void Documents::add_file(const TextFile& file, const std::filesystem::path& directory) {
   const TableReader reader(tables_.emplace_back(parse_toml(file)), "", directory);
-  reader.check_keys({"include", "run", "radio", "scheduler", "payloads", "shells", "element_files",
-                     "gateways", "ground_cells", "populations", "population_defaults",
-                     "service_changes", "fades", "relay", "faults", "hosts", "changes"});
+  reader.check_keys({"include", "run", "radio", "scheduler", "payloads", "terminal_types", "shells",
+                     "element_files", "gateways", "ground_cells", "populations",
+                     "population_defaults", "service_changes", "fades", "relay", "faults", "hosts",
+                     "changes"});
   for (const std::string& path :
        reader.read_strings("include").value_or(std::vector<std::string>())) {
     add_include(reader, reader.resolve_path(path));

@@ -261,15 +261,18 @@ class ScenarioUpdater {
       }
     }
     if (update_.shell_file.empty()) return;
-    Scenario shells{.payloads = scenario_.payloads};
+    Scenario shells{.payloads = scenario_.payloads, .terminal_types = scenario_.terminal_types};
     const input::Documents documents(input::read_text_file(update_.shell_file),
                                      update_.shell_file.parent_path());
     input::read_payloads(documents, shells);
+    input::read_terminal_types(documents, shells);
     input::read_shells(documents, shells);
     scenario_.payloads = shells.payloads;
-    if (shells.satellites.empty()) {
-      throw InputError(fmt::format("--shells {}: expected at least one entry in [[shells]]",
-                                   update_.shell_file.string()));
+    scenario_.terminal_types = shells.terminal_types;
+    if (shells.satellites.empty() && documents.get_entries("terminal_types").empty()) {
+      throw InputError(fmt::format(
+          "--shells {}: expected at least one entry in [[shells]] or [[terminal_types]]",
+          update_.shell_file.string()));
     }
     for (const Satellite& listed : shells.satellites) {
       if (const auto reason = update_satellite(satellites, listed, /*may_add=*/true))
@@ -475,6 +478,7 @@ NetworkChanges update_scenario(Scenario& scenario, const Network& network,
   check_update_epoch(update.first_epoch, now);
   const Scenario original = scenario;
   NetworkChanges changes = ScenarioUpdater(scenario, network, update, now).apply_update();
+  input::check_radio_update(original, scenario);
   if (scenario == original) {
     return {.skipped_records = std::move(changes.skipped_records),
             .element_files = std::move(changes.element_files)};

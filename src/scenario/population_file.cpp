@@ -28,11 +28,23 @@ std::optional<int> read_integer(const Record& record, std::string_view key, cons
   return static_cast<int>(value);
 }
 
-ListedUser read_user(const Record& record) {
+std::optional<std::uint8_t> read_terminal_type(const Record& record,
+                                               std::span<const TerminalType> types) {
+  const auto name = record.get_text("terminal_type");
+  if (name.empty()) return std::nullopt;
+  const auto type = std::ranges::find(types, name, &TerminalType::name);
+  if (type == types.end())
+    record.reject_field("terminal_type", "expected the name of an entry of [[terminal_types]]");
+  return 1 + (type - types.begin());
+}
+
+ListedUser read_user(const Record& record, std::span<const TerminalType> types) {
   ListedUser user{read_label_field(record, "name"), read_rate_kbps(record, "min_rate_kbps"),
                   read_rate_kbps(record, "max_rate_kbps"),
                   read_integer(record, "priority", priority_range),
                   read_integer(record, "share_weight", share_weight_range)};
+  // Without types, the field is one of the many that a list can have for other purposes.
+  if (!types.empty()) user.terminal_type_number = read_terminal_type(record, types);
   if (const auto problem =
           find_rate_limit_problem(user.min_rate_kbps.value_or(0), user.max_rate_kbps.value_or(0)))
     record.reject_field("max_rate_kbps", *problem);
@@ -40,7 +52,8 @@ ListedUser read_user(const Record& record) {
 }
 
 void add_users(const TableReader& table, std::span<const Feature> features, PopulationSpec& spec,
-               std::vector<SkippedRecord>& skipped) {
+               Scenario& scenario) {
+  std::vector<SkippedRecord>& skipped = scenario.skipped_records;
   std::multimap<std::uint64_t, const Feature*> spatial_order;
   for (const Feature& feature : features)
     spatial_order.emplace(mobility::get_hilbert_index(to_direction(feature.points[0])), &feature);
@@ -54,7 +67,7 @@ void add_users(const TableReader& table, std::span<const Feature> features, Popu
                                            feature->record->location, max_file_bytes >> 20));
     }
     try {
-      spec.listed_users.push_back(read_user(*feature->record));
+      spec.listed_users.push_back(read_user(*feature->record, scenario.terminal_types));
       spec.places.push_back({feature->points.front()});
     } catch (const RecordError& error) {
       skipped.push_back(feature->record->make_skipped(error));
@@ -96,19 +109,25 @@ void read_population_file(const TableReader& table, PopulationSpec& spec, Scenar
     }
     table.forbid_keys({"vehicles"}, "each record of the file is one user with its own position");
     spec.spread_km = 0;
-    add_users(table, features, spec, skipped);
+    add_users(table, features, spec, scenario);
   } else if (has_unweighted_points && !table.has_key("vehicles") &&
              (spec.count == features.size() ||
               spec.count == features.size() + file.unusable_count)) {
-    add_users(table, features, spec, skipped);
+    add_users(table, features, spec, scenario);
   } else {
-    for (const char* key : {"min_rate_kbps", "priority", "max_rate_kbps"}) {
+    for (const char* key : {"min_rate_kbps", "priority", "max_rate_kbps", "terminal_type"}) {
       if (!has_field(features, key)) continue;
       scenario.warnings.push_back(fmt::format(
           "{}: {}: the field {} is unused, because the records are places or routes and not users",
           table.format_location("path"), *table.read_string("path"), key));
     }
     add_places_and_routes(features, spec);
+  }
+  if (scenario.terminal_types.empty() && !spec.listed_users.empty() &&
+      has_field(features, "terminal_type")) {
+    scenario.warnings.push_back(fmt::format(
+        "{}: {}: the field terminal_type is unused, because the scenario has no [[terminal_types]]",
+        table.format_location("path"), *table.read_string("path")));
   }
   if (const std::optional<SkippedRecord>& point = file.first_unreadable_time) {
     scenario.warnings.push_back(

@@ -18,6 +18,7 @@ Scenario read_scenario(const TextFile& file, const std::filesystem::path& direct
   Scenario scenario{.name = std::filesystem::path(file.get_name()).stem()};
   read_settings(documents, scenario);
   read_payloads(documents, scenario);
+  read_terminal_types(documents, scenario);
   read_shells(documents, scenario);
   read_element_files(documents, scenario, now, element_source);
   read_gateways(documents, scenario);
@@ -92,6 +93,7 @@ Network make_network(const Scenario& scenario, const World& world) {
                                    .gso_avoidance_deg = scenario.radio.gso_avoidance_deg,
                                    .frequency_plan = scenario.radio.frequency_plan,
                                    .payloads = scenario.payloads,
+                                   .terminal_types = scenario.terminal_types,
                                    .satellites = scenario.satellites,
                                    .cells = scenario.ground_cells,
                                    .gateways = scenario.gateways,

@@ -121,6 +121,7 @@ struct Scenario {
   RadioSpec radio;
   Tunables tunables;
   std::vector<Payload> payloads;
+  std::vector<TerminalType> terminal_types;
   std::vector<Satellite> satellites;  ///< Those of all `shells`, then those of `element_files`.
   std::vector<GatewayInput> gateways;
   std::vector<GroundCell> ground_cells;

@@ -38,7 +38,8 @@ BOOST_DESCRIBE_STRUCT(LatLon, (), (lat_deg, lon_deg))
 BOOST_DESCRIBE_STRUCT(Interval, (), (low, high))
 BOOST_DESCRIBE_STRUCT(Area, (), (centre, radius_km))
 BOOST_DESCRIBE_STRUCT(Place, (), (position, weight))
-BOOST_DESCRIBE_STRUCT(ListedUser, (), (name, min_rate_kbps, max_rate_kbps, priority, weight))
+BOOST_DESCRIBE_STRUCT(ListedUser, (),
+                      (name, min_rate_kbps, max_rate_kbps, priority, weight, terminal_type_number))
 BOOST_DESCRIBE_STRUCT(ServiceChange, (),
                       (at_s, share, min_rate_kbps, max_rate_kbps, priority, weight, max_links,
                        protection, require_protection))
@@ -50,7 +51,11 @@ BOOST_DESCRIBE_STRUCT(ElementSet, (),
 BOOST_DESCRIBE_STRUCT(OrbitUpdate, (), (first_epoch, orbit))
 BOOST_DESCRIBE_STRUCT(Lifetime, (), (first_epoch, end_epoch))
 BOOST_DESCRIBE_STRUCT(Satellite, (), (name, orbit, updates, lifetime, revision, payload_number))
-BOOST_DESCRIBE_STRUCT(Payload, (), (name, feeder_bps, has_inter_satellite_links))
+BOOST_DESCRIBE_STRUCT(Bandwidth, (), (step_count))
+BOOST_DESCRIBE_STRUCT(Payload, (),
+                      (name, feeder_bps, has_inter_satellite_links, beam_columns, beam_rows,
+                       bandwidth, zenith_snr_db))
+BOOST_DESCRIBE_STRUCT(TerminalType, (), (name, receive_gain_db, diameter_wavelengths))
 BOOST_DESCRIBE_STRUCT(GatewayMove, (), (first_epoch, position))
 BOOST_DESCRIBE_STRUCT(GatewayInput, (),
                       (name, zone, position, first_epoch, revision, moves, capacity_bps))
@@ -60,7 +65,8 @@ BOOST_DESCRIBE_STRUCT(PopulationSpec, (),
                        heading_deg, vehicle_count, min_rate_share, min_rate_kbps, protection,
                        require_protection, max_links, priority, weight, max_rate_kbps, changes,
                        demand_kbps, demand_distribution, pareto_shape, activity, activity_start_s,
-                       on_s, off_s, arrival_s, departure_s, listed_users, customer_host_count))
+                       on_s, off_s, arrival_s, departure_s, listed_users, customer_host_count,
+                       terminal_type_number))
 BOOST_DESCRIBE_STRUCT(FadeSpec, (), (start, end, area, loss_db, blocked, speed_kmh, heading_deg))
 BOOST_DESCRIBE_STRUCT(RunSpec, (),
                       (start, duration, warmup, seed, max_generator_lag_ms, users_per_host,
@@ -80,15 +86,48 @@ BOOST_DESCRIBE_STRUCT(HostSpec, (), (name, address, roles, zone))
 BOOST_DESCRIBE_STRUCT(Scenario, (),
                       (name, run, radio, tunables, satellites, gateways, ground_cells, populations,
                        fades, relay, faults, hosts, revision, changes, payloads, update_epoch,
-                       network_version, layout_version))
+                       network_version, layout_version, terminal_types))
 
 using nlohmann::json;
 
 /// Version 2 added `listed_users`, and version 3 lifetimes, revisions, gateway moves, customers,
-/// service classes, service changes and interference. Version 4 added backhaul limits, and a
-/// scenario without them is stored as version 3. The `capacity_gbps` of older versions limited
-/// nothing.
-constexpr int format_version = 4;
+/// service classes, service changes and interference. Version 4 added backhaul limits; the
+/// `capacity_gbps` of older versions limited nothing. Version 5 added the radio members of
+/// payloads, and terminal types.
+constexpr int format_version = 5;
+
+/// Returns the lowest version, from 3, whose programs read all of `scenario`.
+int get_required_version(const Scenario& scenario) {
+  if (!scenario.terminal_types.empty() ||
+      !std::ranges::all_of(scenario.payloads, &Payload::has_default_radio))
+    return 5;
+  const bool has_limits = !scenario.payloads.empty() ||
+                          std::ranges::any_of(scenario.gateways, [](const GatewayInput& gateway) {
+                            return gateway.capacity_bps.has_value();
+                          });
+  return has_limits ? 4 : 3;
+}
+
+void check_radio_ranges(const Scenario& scenario) {
+  for (const Payload& payload : scenario.payloads) {
+    if (!payload.is_valid())
+      throw InputError(fmt::format("payload {} is out of range", payload.name));
+  }
+  for (const TerminalType& type : scenario.terminal_types) {
+    if (!type.is_valid())
+      throw InputError(fmt::format("terminal type {} is out of range", type.name));
+  }
+  const auto check_number = [&](std::size_t number) {
+    if (number <= scenario.terminal_types.size()) return;
+    throw InputError(fmt::format("terminal_type_number {}; expected at most {}", number,
+                                 scenario.terminal_types.size()));
+  };
+  for (const PopulationSpec& population : scenario.populations) {
+    check_number(population.terminal_type_number);
+    for (const ListedUser& user : population.listed_users)
+      check_number(user.terminal_type_number.value_or(0));
+  }
+}
 
 template <typename Value, template <typename...> typename Template>
 constexpr bool is_instance = false;
@@ -169,11 +208,7 @@ Value decode_value(const json& source) {
 
 std::string serialize_scenario(const Scenario& scenario) {
   json document = encode_value(scenario);
-  const bool has_limits = !scenario.payloads.empty() ||
-                          std::ranges::any_of(scenario.gateways, [](const GatewayInput& gateway) {
-                            return gateway.capacity_bps.has_value();
-                          });
-  document["format_version"] = has_limits ? format_version : 3;
+  document["format_version"] = get_required_version(scenario);
   // The name comes from a path, which need not be UTF-8.
   return document.dump(-1, ' ', false, json::error_handler_t::replace);
 }
@@ -206,6 +241,7 @@ Scenario deserialize_scenario(std::string_view text) {
       throw InputError(fmt::format("payload_number {}; expected at most {}",
                                    satellite.payload_number, scenario.payloads.size()));
     }
+    check_radio_ranges(scenario);
     // A run is judged by the radio model with which it was recorded.
     if (!document.contains("/radio/frequency_plan"_json_pointer))
       scenario.radio.frequency_plan = FrequencyPlan::orthogonal;

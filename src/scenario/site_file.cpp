@@ -188,6 +188,7 @@ std::vector<Column> make_site_columns() {
           make_quantity_column("max_rate_kbps", {"max_rate", "maximum_rate"}),
           {.key = "priority", .names = {"priority"}, .is_number = true},
           {.key = "share_weight", .names = {"share_weight", "weight"}, .is_number = true},
+          {.key = "terminal_type", .names = {"terminal_type"}},
           {.key = "zone", .names = {"zone"}},
           make_quantity_column("capacity_gbps", {"capacity"}),
           make_quantity_column("radius_km", {"radius", "range"}),

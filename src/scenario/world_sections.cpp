@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "scenario/names.hpp"
+#include "scenario/payload_section.hpp"
 #include "scenario/population_file.hpp"
 #include "scenario/sections.hpp"
 #include "scenario/service_section.hpp"
@@ -118,34 +119,22 @@ void read_populations(const Documents& documents, Scenario& scenario) {
   NameRegistry names;
   std::int64_t user_count = 0;
   for (const TableReader& table : documents.get_entries("populations")) {
-    check_site_keys(table, add_terms_keys({"name",
-                                           "kind",
-                                           "count",
-                                           "external",
-                                           "area",
-                                           "route",
-                                           "spread_km",
-                                           "speed_kmh",
-                                           "heading_deg",
-                                           "vehicles",
-                                           "min_rate_share",
-                                           "min_rate_kbps",
-                                           "demand_kbps",
-                                           "demand_distribution",
-                                           "pareto_shape",
-                                           "activity",
-                                           "activity_start_s",
-                                           "on_s",
-                                           "off_s",
-                                           "arrival_s",
+    check_site_keys(table, add_terms_keys({"name",          "kind",          "count",
+                                           "external",      "area",          "route",
+                                           "spread_km",     "speed_kmh",     "heading_deg",
+                                           "vehicles",      "terminal_type", "min_rate_share",
+                                           "min_rate_kbps", "demand_kbps",   "demand_distribution",
+                                           "pareto_shape",  "activity",      "activity_start_s",
+                                           "on_s",          "off_s",         "arrival_s",
                                            "departure_s"}));
     PopulationSpec& spec = scenario.populations.emplace_back(defaults);
     spec.name = names.read_name(table, "users");
     assign_present(spec.kind, table.read_enum<UserKind>("kind", user_kind_names));
     assign_present(spec.count, table.read_integer("count", {1, max_user_count}));
+    assign_present(spec.terminal_type_number, read_terminal_type_number(table, scenario));
     assign_present(spec.external, table.read_bool("external"));
     if (spec.external) {
-      table.check_keys({"name", "kind", "count", "external", "area"});
+      table.check_keys({"name", "kind", "count", "external", "area", "terminal_type"});
       spec.area = read_area(table);
     } else {
       read_placement(table, spec, scenario);

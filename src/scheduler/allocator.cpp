@@ -17,9 +17,9 @@ constexpr double min_split_gain = 0.2;
 constexpr float tier_factor = 1e7F;
 
 /// Returns the units that carry `rate_bps`, or one more than a beam has.
-int get_units(std::uint32_t rate_bps, Cqi cqi) {
+int get_units(std::uint32_t rate_bps, Cqi cqi, Bandwidth bandwidth) {
   return static_cast<int>(
-      std::min<std::uint32_t>(get_required_units(rate_bps, cqi), units_per_beam + 1));
+      std::min<std::uint32_t>(get_required_units(rate_bps, cqi, bandwidth), units_per_beam + 1));
 }
 
 /// Spreads minimums over beams, so that each has room for those of a failed access node.
@@ -47,10 +47,11 @@ float get_view_weight(const Candidate& candidate) {
 
 class Allocator {
  public:
-  Allocator(const UserState& user, std::span<Candidate> candidates, const Tunables& tunables,
-            Epoch epoch)
+  Allocator(const UserState& user, std::span<Candidate> candidates, std::span<const NodeLoad> nodes,
+            const Tunables& tunables, Epoch epoch)
       : user_(user),
         candidates_(candidates),
+        nodes_(nodes),
         tunables_(tunables),
         epoch_(epoch),
         tentative_(user.phase != UserPhase::admitted) {}
@@ -141,22 +142,23 @@ class Allocator {
   void add_traffic_link(const Candidate& candidate, Cqi cqi, int floor_units, int cap_units) {
     Lease lease{candidate.beam, cqi, clamp_to_beam(floor_units), clamp_to_beam(cap_units)};
     lease.weight = user_.terms.weight;
-    cap_rate_bps_ += lease.cap_units * get_unit_rate_bps(cqi);
+    cap_rate_bps_ += lease.cap_units * get_unit_rate_bps(cqi, candidate.bandwidth);
     add_link(candidate, lease);
     result_.uncontended &= candidate.idle_units >= cap_units;
     expected_rate_bps_ +=
         std::clamp<double>(get_share_units(candidate), lease.floor_units, lease.cap_units) *
-        get_unit_rate_bps(cqi);
+        get_unit_rate_bps(cqi, candidate.bandwidth);
   }
 
   bool fits_minimum(const Candidate& candidate) const {
-    return std::int64_t{candidate.free_floor_units} * get_unit_rate_bps(candidate.cqi) >=
+    return std::int64_t{candidate.free_floor_units} *
+               get_unit_rate_bps(candidate.cqi, candidate.bandwidth) >=
            user_.terms.min_rate_bps;
   }
 
   bool fits_minimum_with_margin(const Candidate& candidate) const {
     return std::int64_t{candidate.free_floor_units - floor_slack_units} *
-               get_unit_rate_bps(candidate.margin_cqi) >=
+               get_unit_rate_bps(candidate.margin_cqi, candidate.bandwidth) >=
            user_.terms.min_rate_bps;
   }
 
@@ -170,7 +172,8 @@ class Allocator {
     }
     const int free_units = candidate.free_copy_units - (candidate.link ? 0 : floor_slack_units);
     return !tunables_.protection_grants || user_.terms.protection == Protection::dedicated ||
-           std::int64_t{free_units} * get_unit_rate_bps(candidate.margin_cqi) >=
+           std::int64_t{free_units} *
+                   get_unit_rate_bps(candidate.margin_cqi, candidate.bandwidth) >=
                user_.terms.min_rate_bps;
   }
 
@@ -178,21 +181,24 @@ class Allocator {
     const bool has_room =
         fits_minimum_with_margin(candidate) &&
         candidate.free_floor_units >=
-            margin_floor_count * get_units(user_.terms.min_rate_bps, candidate.margin_cqi);
+            margin_floor_count *
+                get_units(user_.terms.min_rate_bps, candidate.margin_cqi, candidate.bandwidth);
     return has_room ? candidate.margin_cqi : candidate.cqi;
   }
 
   /// Returns the fraction of the candidate's rate that the fade margin leaves.
   float get_margin_efficiency(const Candidate& candidate) const {
-    return static_cast<float>(get_unit_rate_bps(choose_minimum_cqi(candidate))) /
-           static_cast<float>(get_unit_rate_bps(candidate.cqi));
+    return static_cast<float>(
+               get_unit_rate_bps(choose_minimum_cqi(candidate), candidate.bandwidth)) /
+           static_cast<float>(get_unit_rate_bps(candidate.cqi, candidate.bandwidth));
   }
 
   bool can_place_minimum(const Candidate& candidate) const {
     const bool holds_floor = candidate.is_serving() && candidate.link->carries_minimum();
-    const std::int64_t units = tentative_ || holds_floor
-                                   ? get_units(user_.terms.min_rate_bps, candidate.cqi)
-                                   : get_placement_units(user_, candidate);
+    const std::int64_t units =
+        tentative_ || holds_floor
+            ? get_units(user_.terms.min_rate_bps, candidate.cqi, candidate.bandwidth)
+            : get_placement_units(user_, candidate);
     return !candidate.avoided && (candidate.is_durable() || tentative_) &&
            units <= candidate.free_floor_units;
   }
@@ -215,7 +221,7 @@ class Allocator {
   }
 
   int get_minimum_units(const Candidate& candidate) const {
-    return get_units(user_.terms.min_rate_bps, choose_minimum_cqi(candidate));
+    return get_units(user_.terms.min_rate_bps, choose_minimum_cqi(candidate), candidate.bandwidth);
   }
 
   /// True if the access node of `standby` would reserve the headroom for a floor on `node`.
@@ -250,8 +256,8 @@ class Allocator {
     if (best->cell_role == CellRole::backup) best = &prefer_nearest_cell(*best);
     result_.uses_backup_cell = best->cell_role == CellRole::backup;
     const Cqi cqi = choose_minimum_cqi(*best);
-    add_traffic_link(*best, cqi, get_units(user_.terms.min_rate_bps, cqi),
-                     get_units(user_.get_offered_rate_bps(), cqi));
+    add_traffic_link(*best, cqi, get_units(user_.terms.min_rate_bps, cqi, best->bandwidth),
+                     get_units(user_.get_offered_rate_bps(), cqi, best->bandwidth));
     return true;
   }
 
@@ -271,18 +277,20 @@ class Allocator {
     for (const PlannedLink& link : user_.links) {
       if (!link.carries_minimum() || user_.avoids_node(link.node, epoch_)) continue;
       Lease lease = link.lease;
-      const std::uint32_t rate_bps =
-          std::min(lease.floor_units * get_unit_rate_bps(lease.cqi), user_.terms.min_rate_bps);
+      const Bandwidth bandwidth = nodes_[to_index(link.node)].bandwidth;
+      const std::uint32_t rate_bps = std::min(
+          lease.floor_units * get_unit_rate_bps(lease.cqi, bandwidth), user_.terms.min_rate_bps);
       for (const Candidate& candidate : candidates_) {
         if (candidate.link != &link || !candidate.is_serving() || candidate.cqi <= lease.cqi)
           continue;
         lease.cqi = candidate.cqi;
-        lease.floor_units = get_units(rate_bps, lease.cqi);
+        lease.floor_units = get_units(rate_bps, lease.cqi, bandwidth);
       }
       const bool is_whole = rate_bps == user_.terms.min_rate_bps;
       lease.cap_units = std::max(
           lease.floor_units,
-          clamp_to_beam(is_whole ? get_units(user_.get_offered_rate_bps(), lease.cqi) : 0));
+          clamp_to_beam(is_whole ? get_units(user_.get_offered_rate_bps(), lease.cqi, bandwidth)
+                                 : 0));
       result_.links.push_back({link.node, lease});
       rate_sum_bps += rate_bps;
     }
@@ -299,13 +307,14 @@ class Allocator {
                                             : candidate.score / (tier_factor * tier_factor);
     });
     if (best)
-      add_traffic_link(*best, best->cqi, 0, get_units(user_.get_offered_rate_bps(), best->cqi));
+      add_traffic_link(*best, best->cqi, 0,
+                       get_units(user_.get_offered_rate_bps(), best->cqi, best->bandwidth));
   }
 
   /// Returns the rate that a further link may take without lowering the sum of log rates: idle
   /// units, or what raises the user's total to the level of that beam.
   double get_split_rate_bps(const Candidate& candidate) const {
-    const double unit_rate_bps = get_unit_rate_bps(candidate.cqi);
+    const double unit_rate_bps = get_unit_rate_bps(candidate.cqi, candidate.bandwidth);
     // A share can grow to its cap, so the caps together must stay within `max_rate_bps`.
     const double unused_rate_bps = user_.terms.limit_rate(UINT32_MAX) - cap_rate_bps_;
     return std::min({user_.get_offered_rate_bps() - expected_rate_bps_, unused_rate_bps,
@@ -322,7 +331,8 @@ class Allocator {
   }
 
   int get_split_units(const Candidate& candidate, Cqi cqi) const {
-    return get_units(static_cast<std::uint32_t>(std::ceil(get_split_rate_bps(candidate))), cqi);
+    return get_units(static_cast<std::uint32_t>(std::ceil(get_split_rate_bps(candidate))), cqi,
+                     candidate.bandwidth);
   }
 
   void split_demand() {
@@ -332,7 +342,8 @@ class Allocator {
           find_best([&](const Candidate& candidate) { return get_split_surplus_bps(candidate); });
       if (!best) return;
       add_traffic_link(*best, best->cqi, 0, get_split_units(*best, best->cqi));
-      if (user_.has_minimum() && result_.minimum_met) reserve_minimum(result_.links.back().lease);
+      if (user_.has_minimum() && result_.minimum_met)
+        reserve_minimum(result_.links.back().lease, best->bandwidth);
     }
   }
 
@@ -362,14 +373,14 @@ class Allocator {
     return rank;
   }
 
-  void reserve_minimum(Lease& lease) const {
-    lease.reserve_units = clamp_to_beam(get_units(user_.terms.min_rate_bps, lease.cqi));
+  void reserve_minimum(Lease& lease, Bandwidth bandwidth) const {
+    lease.reserve_units = clamp_to_beam(get_units(user_.terms.min_rate_bps, lease.cqi, bandwidth));
     lease.protected_node = result_.links.front().node;
   }
 
   void add_reserving_standby(const Candidate& candidate) {
     const Cqi cqi = choose_minimum_cqi(candidate);
-    const int minimum_units = get_units(user_.terms.min_rate_bps, cqi);
+    const int minimum_units = get_units(user_.terms.min_rate_bps, cqi, candidate.bandwidth);
     const bool protects = tunables_.protection_grants && !tentative_;
     const bool is_dedicated = protects && user_.terms.protection == Protection::dedicated &&
                               fits_minimum_with_margin(candidate);
@@ -383,7 +394,7 @@ class Allocator {
                {candidate.beam, cqi, clamp_to_beam(floor_units), clamp_to_beam(floor_units)});
     }
     result_.links.back().lease.protection = protects;
-    if (!is_dedicated) reserve_minimum(result_.links.back().lease);
+    if (!is_dedicated) reserve_minimum(result_.links.back().lease, candidate.bandwidth);
   }
 
   void add_required_standbys() {
@@ -417,6 +428,7 @@ class Allocator {
 
   const UserState& user_;
   std::span<Candidate> candidates_;
+  std::span<const NodeLoad> nodes_;
   const Tunables& tunables_;
   Epoch epoch_;
   bool tentative_;
@@ -428,8 +440,9 @@ class Allocator {
 }  // namespace
 
 Allocation allocate_links(const UserState& user, std::span<Candidate> candidates,
-                          const Policy& policy, const Tunables& tunables, Epoch epoch) {
-  return Allocator(user, candidates, tunables, epoch).allocate_links(policy);
+                          std::span<const NodeLoad> nodes, const Policy& policy,
+                          const Tunables& tunables, Epoch epoch) {
+  return Allocator(user, candidates, nodes, tunables, epoch).allocate_links(policy);
 }
 
 }  // namespace skylease::scheduler

@@ -28,7 +28,8 @@ inline float get_link_preference(const UserState& user, const Tunables& tunables
 /// Returns the free units that a new floor of `user` needs on `candidate`. The planner's loads are
 /// a round trip old, so it leaves a beam's last units to claims.
 inline std::int64_t get_placement_units(const UserState& user, const Candidate& candidate) {
-  return std::int64_t{get_required_units(user.terms.min_rate_bps, candidate.cqi)} +
+  return std::int64_t{
+             get_required_units(user.terms.min_rate_bps, candidate.cqi, candidate.bandwidth)} +
          2 * contention_threshold_units;
 }
 
@@ -56,6 +57,7 @@ struct Allocation {
 /// Places the user's minimum, then its further demand, then standbys. No floor exceeds the free
 /// units of its beam. Overwrites the scores of `candidates`.
 Allocation allocate_links(const UserState& user, std::span<Candidate> candidates,
-                          const Policy& policy, const Tunables& tunables, Epoch epoch);
+                          std::span<const NodeLoad> nodes, const Policy& policy,
+                          const Tunables& tunables, Epoch epoch);
 
 }  // namespace skylease::scheduler

@@ -39,7 +39,7 @@ double find_common_level_bps(std::span<const BeamSupply* const> beams, const Use
 
 BeamSupply::BeamSupply(const BeamLoad& beam, const Candidate& candidate, const UserState& user) {
   const Lease own_lease = candidate.is_serving() ? candidate.link->lease : Lease{};
-  const double unit_rate_bps = get_unit_rate_bps(candidate.cqi);
+  const double unit_rate_bps = get_unit_rate_bps(candidate.cqi, candidate.bandwidth);
   WaterLevel::Cursor cursor(beam.water);
   const auto get_point = [&] {
     const int level = cursor.get_level();

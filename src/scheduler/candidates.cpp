@@ -134,7 +134,7 @@ inline std::span<Candidate> CandidateFinder::Search::collect_faster_beams(float 
     const NodeLoad& node = finder_.nodes_[to_index(id)];
     return node.status != NodeStatus::disconnected &&
            node.get_beam(beam).water.get_newcomer_share() *
-                   static_cast<float>(get_unit_rate_bps(cqi)) >
+                   static_cast<float>(get_unit_rate_bps(cqi, node.bandwidth)) >
                min_rate_bps;
   };
   for (const TilePass& pass : tile_.get_passes()) {
@@ -207,8 +207,8 @@ bool CandidateFinder::Search::accept_sample() {
   std::optional<AccessNodeId> counted_node;
   for (const Candidate& candidate : get_candidates()) {
     // Half of the free units leaves room for the allocator's own margins.
-    const std::int64_t free_rate_bps =
-        std::int64_t{candidate.free_floor_units} / 2 * get_unit_rate_bps(candidate.margin_cqi);
+    const std::int64_t free_rate_bps = std::int64_t{candidate.free_floor_units} / 2 *
+                                       get_unit_rate_bps(candidate.margin_cqi, candidate.bandwidth);
     // An unresponsive satellite counts. If a whole sample is, the cause is congestion, and an
     // unused satellite only seems responsive because it has no plan to acknowledge.
     if (candidate.avoided || !candidate.is_durable() || free_rate_bps <= user_.terms.min_rate_bps ||
@@ -240,7 +240,8 @@ void CandidateFinder::Search::add_cell(AccessNodeId node, const PlannedLink* lin
   int epochs = user_.moving ? moving_cell_visible_epochs : fixed_cell_visible_epochs;
   if (farthest_km > cell.radius_km) epochs = uncertain_valid_epochs;
   epochs = static_cast<int>(std::min<Epoch>(epochs, cell.lifetime.end_epoch - epoch_));
-  const double snr_db = get_cell_snr_db(std::min(farthest_km, cell.radius_km), cell.radius_km);
+  const double snr_db = get_cell_snr_db(std::min(farthest_km, cell.radius_km), cell.radius_km) +
+                        finder_.network_.get_max_receive_gain_db();
   // A position this near the edge can be on either side of it.
   const bool may_be_outside = distance_km > cell.radius_km - fixed_position_error_km;
   *end_ = {.node = node,
@@ -273,6 +274,7 @@ CellRole CandidateFinder::Search::get_cell_role(AccessNodeId node, const Vec3& p
   candidate.cqi = get_cqi(candidate.snr_db);
   if (node.status == NodeStatus::disconnected || candidate.cqi == 0) return;
   ++end_;
+  candidate.bandwidth = node.bandwidth;
   if (node.draining) candidate.valid_epochs = candidate.visible_epochs = uncertain_valid_epochs;
   candidate.margin_cqi =
       std::max<Cqi>(get_cqi(candidate.snr_db - finder_.tunables_.fade_margin_db), 1);

@@ -32,6 +32,7 @@ struct Candidate {
   bool responsive = false;
   bool avoided = false;
   CellRole cell_role = CellRole::none;
+  Bandwidth bandwidth;
   float snr_db = 0;
   /// The units that the user would get here without a cap: the inverse of the beam's price.
   float share_units = 0;
@@ -53,7 +54,7 @@ struct Candidate {
   bool is_serving() const { return link && link->carries_traffic() && link->lease.beam == beam; }
   /// Positive even on a beam that floors fill.
   float get_share_rate_bps() const {
-    return static_cast<float>(get_unit_rate_bps(cqi)) * std::max(share_units, 0.01F);
+    return static_cast<float>(get_unit_rate_bps(cqi, bandwidth)) * std::max(share_units, 0.01F);
   }
   bool is_durable() const { return valid_epochs > max_handover_lead_epochs; }
   /// True if the user has no reason to give up a link to the access node.

@@ -97,7 +97,7 @@ class FastPath::Attempt {
     if (!path_.policy_.follows_load) return false;
     if (!serving_) return start_on_held_link() || start_on_best_beam();
     const WaterLevel& water = get_water(*serving_);
-    const std::int64_t demand_units = get_demand_units(serving_->cqi);
+    const std::int64_t demand_units = get_demand_units(*serving_);
     return fits_idle_units(water, serving_->link->lease, demand_units) ||
            (!may_move && needs_one_beam(water, demand_units));
   }
@@ -126,7 +126,9 @@ class FastPath::Attempt {
   const WaterLevel& get_water(const LinkOption& option) const {
     return get_node(option.node).get_beam(option.beam).water;
   }
-  std::int64_t get_demand_units(Cqi cqi) const { return get_required_units(user_.demand_bps, cqi); }
+  std::int64_t get_demand_units(const LinkOption& option) const {
+    return get_required_units(user_.demand_bps, option.cqi, get_node(option.node).bandwidth);
+  }
   bool can_carry_traffic(const LinkOption& option) const {
     return option.valid_epochs > max_handover_lead_epochs &&
            get_node(option.node).status == NodeStatus::responsive;
@@ -192,7 +194,9 @@ class FastPath::Attempt {
       const WaterLevel& water = get_water(option);
       const int units = std::max<int>(water.get_idle_units(), water.get_level() >= 2);
       const std::uint32_t rate_bps =
-          can_carry_traffic(option) ? units * get_unit_rate_bps(option.cqi) : 0;
+          can_carry_traffic(option)
+              ? units * get_unit_rate_bps(option.cqi, get_node(option.node).bandwidth)
+              : 0;
       serving_ = rate_bps > best_rate_bps ? &option : serving_;
       best_rate_bps = std::max(best_rate_bps, rate_bps);
     }
@@ -202,8 +206,9 @@ class FastPath::Attempt {
   bool start_on_best_beam() {
     float best_score = 0;
     for (LinkOption& option : get_options()) {
-      const float rate_bps = get_water(option).get_newcomer_share() *
-                             static_cast<float>(get_unit_rate_bps(option.cqi));
+      const float rate_bps =
+          get_water(option).get_newcomer_share() *
+          static_cast<float>(get_unit_rate_bps(option.cqi, get_node(option.node).bandwidth));
       const float score = can_carry_traffic(option) ? rate_bps : 0;
       serving_ = score > best_score ? &option : serving_;
       best_score = std::max(best_score, score);
@@ -216,7 +221,7 @@ class FastPath::Attempt {
       if (!serving_) serving_ = &choose_option_slot();
       *serving_ = make_option(*best);
     }
-    if (!serving_ || !needs_one_beam(get_water(*serving_), get_demand_units(serving_->cqi))) {
+    if (!serving_ || !needs_one_beam(get_water(*serving_), get_demand_units(*serving_))) {
       return false;
     }
     user_.last_search_epoch = epoch_;
@@ -245,7 +250,7 @@ class FastPath::Attempt {
     const bool is_serving = &option == serving_;
     const Lease lease = is_serving ? Lease{.beam = option.beam,
                                            .cqi = option.cqi,
-                                           .cap_units = clamp_to_beam(get_demand_units(option.cqi)),
+                                           .cap_units = clamp_to_beam(get_demand_units(option)),
                                            .weight = user_.terms.weight}
                                    : Lease{};
     NodeLoad& node = get_node(option.node);
@@ -315,7 +320,8 @@ bool FastPath::try_change_cap(UserState& user) {
     return false;
   }
   const WaterLevel& water = node.get_beam(link.lease.beam).water;
-  const std::int64_t demand_units = get_required_units(user.get_offered_rate_bps(), link.lease.cqi);
+  const std::int64_t demand_units =
+      get_required_units(user.get_offered_rate_bps(), link.lease.cqi, node.bandwidth);
   if (!fits_idle_units(water, link.lease, demand_units) && !needs_one_beam(water, demand_units)) {
     return false;
   }

@@ -26,13 +26,14 @@ double get_total_rate_bps(const JointAllocation& allocation) {
 bool is_within_tolerance(const UserState& user, const JointAllocation& allocation) {
   double error_bps = 0;
   double rounded_down_rate_bps = 0;
-  for (const PlannedLink& link : allocation.links) {
+  for (std::size_t index = 0; index < allocation.links.size(); ++index) {
+    const PlannedLink& link = allocation.links[index];
     const PlannedLink* before = find_link(user.links, link.node);
     if (!before) return false;
     Lease lease = link.lease;
     lease.cap_units = before->lease.cap_units;
     if (lease != before->lease) return false;
-    const double unit_rate_bps = get_unit_rate_bps(lease.cqi);
+    const double unit_rate_bps = allocation.unit_rates_bps[index];
     error_bps += std::abs(lease.cap_units - link.lease.cap_units) * unit_rate_bps;
     rounded_down_rate_bps += (lease.cap_units - 1) * unit_rate_bps;
   }
@@ -55,9 +56,12 @@ JointAllocation make_allocation(const UserState& user, const LinkSet& links,
           traffic_links.size() == 1 ? user.demand_bps : static_cast<std::uint32_t>(rate_bps) + 1;
       lease = {.beam = candidate.beam,
                .cqi = candidate.cqi,
-               .cap_units = clamp_to_beam(get_required_units(cap_bps, candidate.cqi)),
+               .cap_units =
+                   clamp_to_beam(get_required_units(cap_bps, candidate.cqi, candidate.bandwidth)),
                .weight = user.terms.weight};
       allocation.rates_bps[allocation.links.size()] = rate_bps;
+      allocation.unit_rates_bps[allocation.links.size()] =
+          get_unit_rate_bps(candidate.cqi, candidate.bandwidth);
       allocation.validity.valid_epochs =
           std::min(allocation.validity.valid_epochs, candidate.valid_epochs);
     }
@@ -74,10 +78,10 @@ JointAllocation make_allocation(const UserState& user, const LinkSet& links,
 /// Returns the user's rate in units of its least efficient beam.
 double get_share_units(const JointAllocation& allocation) {
   double share_units = 0;
-  for (const PlannedLink& link : allocation.links) {
-    if (!link.carries_traffic()) continue;
+  for (std::size_t index = 0; index < allocation.links.size(); ++index) {
+    if (!allocation.links[index].carries_traffic()) continue;
     share_units =
-        std::max(share_units, get_total_rate_bps(allocation) / get_unit_rate_bps(link.lease.cqi));
+        std::max(share_units, get_total_rate_bps(allocation) / allocation.unit_rates_bps[index]);
   }
   return share_units;
 }
@@ -161,7 +165,7 @@ void JointAllocator::record_split(const UserState& user, const JointAllocation& 
     const PlannedLink& link = allocation.links[index];
     if (!link.carries_traffic()) continue;
     const auto to_units = [&](double rate_bps) {
-      return static_cast<float>(std::max(rate_bps, 0.0) / get_unit_rate_bps(link.lease.cqi));
+      return static_cast<float>(std::max(rate_bps, 0.0) / allocation.unit_rates_bps[index]);
     };
     const double other_rate_bps = get_total_rate_bps(allocation) - allocation.rates_bps[index];
     nodes_[to_index(link.node)].set_split(

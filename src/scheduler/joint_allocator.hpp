@@ -14,6 +14,7 @@ struct JointAllocation {
   PlannedLinks links;
   /// The rate that each of `links` is expected to carry.
   std::array<double, max_links_per_user> rates_bps{};
+  std::array<std::uint32_t, max_links_per_user> unit_rates_bps{};  ///< Likewise.
   LeaseValidity validity;
   /// The user is due for a review of its own links, and of all beams in view, after these times.
   int review_epochs = 0;

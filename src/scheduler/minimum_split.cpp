@@ -10,7 +10,8 @@ std::optional<MinimumSplit> fill_beams(const UserState& user, std::span<const Ca
     const bool is_used = std::ranges::any_of(
         parts, [&](const FloorPart& part) { return part.candidate->node == candidate.node; });
     return candidate.score > 0 && !is_used && (uses_avoided_nodes || !candidate.avoided)
-               ? std::int64_t{candidate.free_floor_units} * get_unit_rate_bps(candidate.cqi)
+               ? std::int64_t{candidate.free_floor_units} *
+                     get_unit_rate_bps(candidate.cqi, candidate.bandwidth)
                : 0;
   };
   for (std::int64_t missing_bps = user.terms.min_rate_bps; missing_bps > 0;) {
@@ -19,10 +20,10 @@ std::optional<MinimumSplit> fill_beams(const UserState& user, std::span<const Ca
         parts.size() == user.terms.max_links) {
       return std::nullopt;
     }
-    const auto floor_units = static_cast<int>(
-        std::min<std::int64_t>(get_required_units(missing_bps, best->cqi), best->free_floor_units));
+    const auto floor_units = static_cast<int>(std::min<std::int64_t>(
+        get_required_units(missing_bps, best->cqi, best->bandwidth), best->free_floor_units));
     parts.push_back({&*best, floor_units});
-    missing_bps -= std::int64_t{floor_units} * get_unit_rate_bps(best->cqi);
+    missing_bps -= std::int64_t{floor_units} * get_unit_rate_bps(best->cqi, best->bandwidth);
   }
   return parts;
 }

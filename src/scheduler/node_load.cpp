@@ -1,5 +1,6 @@
 #include "scheduler/node_load.hpp"
 
+#include <boost/container/small_vector.hpp>
 #include <cmath>
 #include <utility>
 
@@ -19,16 +20,22 @@ void NodeLoad::count_headroom(const Lease& lease, int sign) {
   if (entry->second == 0) headroom.erase(entry);
 }
 
-void NodeLoad::connect(int beam_count) {
+void NodeLoad::connect(int beam_count, Bandwidth node_bandwidth) {
+  bandwidth = node_bandwidth;
   status = NodeStatus::responsive;
   beams_.resize(beam_count);
 }
 
-void NodeLoad::disconnect() { *this = NodeLoad(); }
+void NodeLoad::disconnect() {
+  // Users keep their links to the node until their next review.
+  bandwidth = std::exchange(*this, NodeLoad()).bandwidth;
+}
 
 void NodeLoad::set_foreign_loads(std::span<const ForeignLoad> loads) {
-  std::array<ForeignLoad, beams_per_satellite> loads_by_beam{};
-  for (const ForeignLoad& load : loads) loads_by_beam[load.beam] = load;
+  boost::container::small_vector<ForeignLoad, default_beam_count> loads_by_beam(beams_.size());
+  for (const ForeignLoad& load : loads) {
+    if (load.beam < beams_.size()) loads_by_beam[load.beam] = load;
+  }
   for (std::size_t index = 0; index < beams_.size(); ++index) {
     BeamLoad& beam = beams_[index];
     if (beam.foreign == loads_by_beam[index]) continue;

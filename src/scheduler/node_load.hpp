@@ -54,7 +54,7 @@ struct BeamLoad {
 
 class NodeLoad {
  public:
-  void connect(int beam_count);
+  void connect(int beam_count, Bandwidth node_bandwidth = {});
   void disconnect();
 
   /// Accounts for a lease that the access node already has.
@@ -102,6 +102,7 @@ class NodeLoad {
   NodeStatus status = NodeStatus::disconnected;
   /// The access node is about to stop, so users leave it as they leave a setting satellite.
   bool draining = false;
+  Bandwidth bandwidth;  ///< Valid from the first `connect` on.
   /// The access node has applied every plan up to this pass.
   PassNumber confirmed_pass = 0;
   /// Before this epoch, a lack of room on this cell queues no further users.

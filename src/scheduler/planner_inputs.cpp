@@ -205,7 +205,7 @@ void Planner::connect_node(AccessNodeId id, std::span<const UserLease> leases) {
   charge_work(Work::adopted_lease, leases.size());
   if (std::ranges::count(changed_nodes_, id) > 0) queue_users_of_changed_nodes();
   NodeLoad& node = get_node(id);
-  node.connect(network_.get_beam_count(id));
+  node.connect(network_.get_beam_count(id), network_.get_bandwidth(id));
   node.confirmed_pass = result_.pass;
   for (std::size_t index = 0; index < leases.size(); ++index) {
     if (index % prefetch_batch_size == 0) {
@@ -232,8 +232,8 @@ void Planner::assign_lease(AccessNodeId id, const UserLease& row) {
   }
   user->links.push_back({id, lease});
   if (user->report_version == 0 && lease.cap_units > lease.floor_units) {
-    user->demand_bps = user->terms.limit_rate(
-        std::max(user->demand_bps, lease.cap_units * get_unit_rate_bps(lease.cqi)));
+    user->demand_bps = user->terms.limit_rate(std::max(
+        user->demand_bps, lease.cap_units * get_unit_rate_bps(lease.cqi, get_node(id).bandwidth)));
   }
   queue_user(*found, lease.floor_units > 0 ? Priority::handover
                      : lease.cap_units > 0 ? Priority::changed

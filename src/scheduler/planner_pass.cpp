@@ -156,7 +156,7 @@ int Planner::plan_with_allocator(UserIndex index) {
   Allocation allocation{.robust = false};
   if (!user.links.empty() && !user.underserved) {
     candidates = finder_.find_candidates(user, SearchScope::linked_nodes, epoch_);
-    allocation = allocate_links(user, candidates, policy_, tunables_, epoch_);
+    allocation = allocate_links(user, candidates, nodes_, policy_, tunables_, epoch_);
   }
   if (!allocation.robust || is_search_worthwhile(user, allocation)) {
     candidates = finder_.find_candidates(user, SearchScope::all_nodes, epoch_);
@@ -164,7 +164,7 @@ int Planner::plan_with_allocator(UserIndex index) {
     if (!candidates.empty() && std::ranges::none_of(candidates, &Candidate::responsive)) {
       return retry_epochs;
     }
-    allocation = allocate_links(user, candidates, policy_, tunables_, epoch_);
+    allocation = allocate_links(user, candidates, nodes_, policy_, tunables_, epoch_);
     user.last_search_epoch = epoch_;
   }
   user.underserved = user.blocks_minimum = false;
@@ -242,7 +242,7 @@ void Planner::plan_reservation(UserState& user) {
     return finish_reservation(UserEvent::Kind::reservation_failed);
   if (std::ranges::none_of(candidates, &Candidate::responsive)) return;
 
-  Allocation allocation = allocate_links(user, candidates, policy_, tunables_, epoch_);
+  Allocation allocation = allocate_links(user, candidates, nodes_, policy_, tunables_, epoch_);
   // The leader has no sessions over an area without users, and a node that changes its gateway is
   // briefly unresponsive. Further rejections by the remaining nodes would show no lack of capacity.
   if ((!allocation.minimum_met || allocation.links.size() < 2 || user.unmet_count > 0) &&
@@ -271,7 +271,7 @@ void Planner::include_preferred_beam(const UserState& user, std::span<const Cand
                                : other != allocation.links.end() && candidate.node == other->node)
       selection.push_back(candidate);
   }
-  const Allocation restricted = allocate_links(user, selection, policy_, tunables_, epoch_);
+  const Allocation restricted = allocate_links(user, selection, nodes_, policy_, tunables_, epoch_);
   if (restricted.minimum_met && restricted.links.size() >= allocation.links.size())
     allocation = restricted;
 }

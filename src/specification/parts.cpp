@@ -41,6 +41,7 @@ void copy_network(const Scenario& source, Scenario& target) {
   target.revision = source.revision;
   target.update_epoch = source.update_epoch;
   target.payloads = source.payloads;
+  target.terminal_types = source.terminal_types;
   target.satellites = source.satellites;
   target.ground_cells = source.ground_cells;
   target.gateways = source.gateways;

@@ -5,7 +5,6 @@
 #include <bit>
 
 #include "core/timing.hpp"
-#include "radio/link_budget.hpp"
 
 namespace skylease::terminal {
 namespace {
@@ -17,8 +16,8 @@ constexpr Cqi dip_tolerant_cqi = 4;
 
 }  // namespace
 
-std::uint16_t get_beam_units(std::uint32_t rate_bps, Cqi cqi) {
-  return std::min<std::uint32_t>(get_required_units(rate_bps, cqi), units_per_beam);
+std::uint16_t get_beam_units(std::uint32_t rate_bps, Cqi cqi, Bandwidth bandwidth) {
+  return std::min<std::uint32_t>(get_required_units(rate_bps, cqi, bandwidth), units_per_beam);
 }
 
 Epoch count_working_epochs(Radio& radio, UserId user, AccessNodeId node, Floor floor, Epoch epoch) {
@@ -46,7 +45,7 @@ std::uint16_t count_units(const Grant& grant) {
 }
 
 std::uint64_t get_rate_bps(const Grant& grant) {
-  return std::uint64_t{count_units(grant)} * get_unit_rate_bps(grant.cqi);
+  return std::uint64_t{count_units(grant)} * get_unit_rate_bps(grant.cqi, grant.bandwidth);
 }
 
 /// Returns a number of epochs for which `beams`, which support `cqi` now, continue to.
@@ -77,7 +76,7 @@ Epoch LinkAssessor::find_signal_horizon(const Link& link) const {
   if (cqi >= dip_tolerant_cqi) return find_horizon(link, all_beams, dip_tolerant_cqi);
   // A weak signal lasts as long as that of one beam, so rain causes no review in every epoch.
   Epoch horizon = 1;
-  for (unsigned mask = cqi > 0 ? radio_.get_beams(user, link.node, epoch) : 0; mask != 0;
+  for (BeamMask mask = cqi > 0 ? radio_.get_beams(user, link.node, epoch) : 0; mask != 0;
        mask &= mask - 1) {
     const BeamMask beam = to_beam_mask(std::countr_zero(mask));
     if (radio_.get_cqi(user, link.node, beam, epoch) > 0)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/timing.hpp"
+#include "radio/link_budget.hpp"
 #include "terminal/node_table.hpp"
 
 namespace skylease::terminal {
@@ -23,11 +24,12 @@ struct Assessment {
   Epoch expiry_epoch = 0;
 };
 
+using skylease::get_rate_bps;
 /// Returns the rate of the units of `grant` at its modulation.
 std::uint64_t get_rate_bps(const Grant& grant);
 std::uint16_t count_units(const Grant& grant);
 /// Returns the units that carry `rate_bps`, up to a whole beam.
-std::uint16_t get_beam_units(std::uint32_t rate_bps, Cqi cqi);
+std::uint16_t get_beam_units(std::uint32_t rate_bps, Cqi cqi, Bandwidth bandwidth);
 /// True if `link` has had the unit of the present recovery of an idle terminal. Its access node
 /// grants that unit for long enough, so the recovery needs no confirmation.
 bool has_recovery_unit(const Terminal& terminal, const Link& link, const NodeTable& nodes);

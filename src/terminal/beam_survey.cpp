@@ -21,11 +21,11 @@ void BeamSurvey::select_node(const Terminal& terminal, AccessNodeId node_id) {
 void BeamSurvey::add_beams(const Terminal& terminal, AccessNodeId node) {
   if (!radio_.has_signal(terminal.user, node, clock_.get_current_epoch())) return;
   const Epoch epoch = get_last_mapped_epoch(clock_.get_time());
-  for (unsigned mask = radio_.get_beams(terminal.user, node, epoch + 1); mask != 0;
+  for (BeamMask mask = radio_.get_beams(terminal.user, node, epoch + 1); mask != 0;
        mask &= mask - 1) {
     const auto beam = static_cast<BeamIndex>(std::countr_zero(mask));
     const Cqi cqi = radio_.get_cqi(terminal.user, node, to_beam_mask(beam), epoch + 1);
-    if (cqi > 0) beams_.push_back({node, beam, cqi});
+    if (cqi > 0) beams_.push_back({node, beam, cqi, network_.get_bandwidth(node)});
   }
 }
 
@@ -71,10 +71,12 @@ void BeamSurvey::note_waiter(const Terminal& terminal, const FloorNeed& need) {
   silent_nodes_.clear();
   const Epoch epoch = get_last_mapped_epoch(clock_.get_time()) + claim_lead_epochs;
   for (const BeamOption& option : beams_) {
-    if (get_required_units(need.rate_bps, option.cqi) > need.max_part_count * units_per_beam)
+    if (get_required_units(need.rate_bps, option.cqi, option.bandwidth) >
+        need.max_part_count * units_per_beam)
       continue;
     rooms_.note_waiter(option.node, option.beam);
-    for (unsigned mask = radio_.get_beams(terminal.user, option.node, epoch) & ~(1U << option.beam);
+    for (BeamMask mask =
+             radio_.get_beams(terminal.user, option.node, epoch) & ~to_beam_mask(option.beam);
          mask != 0; mask &= mask - 1) {
       const auto beam = static_cast<BeamIndex>(std::countr_zero(mask));
       rooms_.note_waiter(option.node, beam);
@@ -103,7 +105,7 @@ std::vector<BeamOption>& BeamSurvey::list_options(const Terminal& terminal, Epoc
       option.is_reassignable = room->is_reassignable;
       option.backhaul = rooms_.find_backhaul_room(option.node);
       const Floor held = option.has_link ? link->grant.get_floor() : Floor{};
-      option.held_bps = std::int64_t{held.unit_count} * get_unit_rate_bps(held.cqi);
+      option.held_bps = get_rate_bps(held, option.bandwidth);
     } else if (!option.has_link || !node.is_healthy()) {
       continue;
     } else if (!is_linked_beam || !link->grant.floor.contended) {

@@ -11,7 +11,7 @@ Floor get_covered_floor(const Terminal& terminal, const Grant& grant) {
   if (grant.cqi == 0) return {};
   const auto rate_bps =
       std::min<std::int64_t>(get_rate_bps(grant), terminal.admission.terms.min_rate_bps);
-  return {grant.beam, grant.cqi, get_beam_units(rate_bps, grant.cqi)};
+  return {grant.beam, grant.cqi, get_beam_units(rate_bps, grant.cqi, grant.bandwidth)};
 }
 
 FloorSet FloorClaimer::read_floors(const Terminal& terminal, const ClaimState& claims) const {
@@ -20,11 +20,14 @@ FloorSet FloorClaimer::read_floors(const Terminal& terminal, const ClaimState& c
 
 void FloorClaimer::claim_floor(const Terminal& terminal, AccessNodeId node, Floor floor,
                                std::optional<Epoch> preemption_delay_epochs, ClaimKind kind) {
+  const Bandwidth bandwidth = nodes_.get_bandwidth(node);
   // A former region can still offer the floor of a higher minimum, which the token does not cover.
   floor.unit_count =
-      std::min(floor.unit_count, get_beam_units(terminal.admission.terms.min_rate_bps, floor.cqi));
-  const bool is_whole = get_rate_bps(floor) >= terminal.admission.terms.min_rate_bps;
-  const std::uint16_t demand_units = is_whole ? get_beam_units(terminal.demand_bps, floor.cqi) : 0;
+      std::min(floor.unit_count,
+               get_beam_units(terminal.admission.terms.min_rate_bps, floor.cqi, bandwidth));
+  const bool is_whole = get_rate_bps(floor, bandwidth) >= terminal.admission.terms.min_rate_bps;
+  const std::uint16_t demand_units =
+      is_whole ? get_beam_units(terminal.demand_bps, floor.cqi, bandwidth) : 0;
   claims_.send_claim(terminal, node,
                      {.kind = kind,
                       .floor = floor,
@@ -47,7 +50,8 @@ bool FloorClaimer::retain_units(const Terminal& terminal, const FloorSet& floors
     const FloorView* view = floors.find_floor(link.node);
     const Floor floor = get_covered_floor(terminal, link.grant);
     if (counts_notices && view &&
-        (view->has_notice || get_rate_bps(view->floor) >= get_rate_bps(floor)))
+        (view->has_notice ||
+         get_rate_bps(view->floor, view->bandwidth) >= get_rate_bps(floor, view->bandwidth)))
       continue;
     const NodeState& node = nodes_.get_node(link.node);
     // On a suspicion, a search claims the best-effort units of an uncontended beam.
@@ -57,16 +61,17 @@ bool FloorClaimer::retain_units(const Terminal& terminal, const FloorSet& floors
                                                          link.grant.floor.kind == FloorKind::copy);
     if (link.held && !floor.is_empty() && parts.size() < parts.capacity() && is_eligible &&
         count_working_epochs(radio_, terminal.user, link.node, floor, epoch) > 0) {
-      parts.push_back({link.node, floor});
+      parts.push_back({.node = link.node, .floor = floor, .bandwidth = link.grant.bandwidth});
     }
   }
   const auto get_added_bps = [&](const FloorPart& part) {
     const FloorView* view = floors.find_floor(part.node);
-    return get_rate_bps(part.floor) - (view ? view->expected_bps : 0);
+    return get_rate_bps(part.floor, part.bandwidth) - (view ? view->expected_bps : 0);
   };
   std::ranges::stable_sort(parts, std::greater{}, get_added_bps);
   std::int64_t rate_bps = 0;
-  for (const FloorPart& part : parts) rate_bps += get_rate_bps(part.floor) - get_added_bps(part);
+  for (const FloorPart& part : parts)
+    rate_bps += get_rate_bps(part.floor, part.bandwidth) - get_added_bps(part);
   if (counts_notices) rate_bps = floors.sum_rates(&FloorView::remaining_bps);
   auto end = parts.begin();
   while (end != parts.end() && rate_bps < min_rate_bps) rate_bps += get_added_bps(*end++);

@@ -23,7 +23,8 @@ std::optional<Floor> FloorKeeper::find_smaller_floor(const Terminal& terminal,
                                                 epoch + preferred_claim_epochs);
   if (channel_cqi <= floor.cqi + max_margin_cqi_steps) return std::nullopt;
   const Cqi cqi = channel_cqi - 1;
-  return Floor{floor.beam, cqi, get_beam_units(get_rate_bps(floor), cqi)};
+  return Floor{floor.beam, cqi,
+               get_beam_units(get_rate_bps(floor, view.bandwidth), cqi, view.bandwidth)};
 }
 
 bool FloorKeeper::is_acceptable(const Terminal& terminal, const FloorView& view,
@@ -32,13 +33,15 @@ bool FloorKeeper::is_acceptable(const Terminal& terminal, const FloorView& view,
       find_smaller_floor(terminal, view, proposal))
     return false;
   const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
-  const auto part_bps = std::min<std::uint32_t>(get_rate_bps(view.floor), min_rate_bps);
+  const auto part_bps =
+      std::min<std::uint32_t>(get_rate_bps(view.floor, view.bandwidth), min_rate_bps);
   // A whole floor in place of a part, or a change of beam, leaves units unneeded for an epoch.
   const bool may_grow = !view.link->grant.floor.contended;
   if (!may_grow && proposal.beam != view.floor.beam && view.is_durable) return false;
   const Epoch epoch = get_last_mapped_epoch(clock_.get_time());
-  return ((may_grow && proposal.unit_count == get_required_units(min_rate_bps, proposal.cqi)) ||
-          proposal.unit_count == get_required_units(part_bps, proposal.cqi)) &&
+  return ((may_grow &&
+           proposal.unit_count == get_required_units(min_rate_bps, proposal.cqi, view.bandwidth)) ||
+          proposal.unit_count == get_required_units(part_bps, proposal.cqi, view.bandwidth)) &&
          radio_.get_lowest_cqi(terminal.user, view.node, proposal.beam,
                                epoch + (proposal.beam != view.floor.beam),
                                epoch + claim_lead_epochs) >= proposal.cqi;
@@ -125,14 +128,14 @@ bool FloorKeeper::consolidate_floors(const Terminal& terminal, const ClaimState&
     return false;
   const FloorView& largest = *floors.begin();
   const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
-  const bool is_split = get_rate_bps(largest.floor) < min_rate_bps;
+  const bool is_split = get_rate_bps(largest.floor, largest.bandwidth) < min_rate_bps;
   if (!is_split && !largest.is_contended()) return false;
   const auto link = std::ranges::find_if(terminal.links, [&](const Link& link) {
     const Floor floor = get_covered_floor(terminal, link.grant);
-    const bool frees_floors =
-        link.node == largest.node
-            ? floor.unit_count > largest.floor.unit_count
-            : get_rate_bps(floor) >= min_rate_bps && (is_split || !link.grant.floor.contended);
+    const bool frees_floors = link.node == largest.node
+                                  ? floor.unit_count > largest.floor.unit_count
+                                  : get_rate_bps(floor, link.grant.bandwidth) >= min_rate_bps &&
+                                        (is_split || !link.grant.floor.contended);
     return frees_floors && link.held && link.grant.origin != GrantOrigin::protection &&
            floor.unit_count > link.grant.floor.unit_count &&
            nodes_.get_node(link.node).is_healthy() &&
@@ -168,8 +171,8 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
   const auto add_parts = [&](const auto& is_selected) {
     for (const FloorView& view : floors | std::views::filter(is_selected)) {
       if (rate_bps >= min_rate_bps || parts.size() == terminal.admission.terms.max_links) break;
-      rate_bps += get_rate_bps(view.floor);
-      parts.push_back({view.node, view.floor});
+      rate_bps += get_rate_bps(view.floor, view.bandwidth);
+      parts.push_back({.node = view.node, .floor = view.floor, .bandwidth = view.bandwidth});
     }
   };
   // Floors that leave the minimum unserved in any case need not wait for the map of their

@@ -12,7 +12,7 @@ int get_own_units(const BeamOption& option) { return option.own_units; }
 
 /// Lowers `unit_count` to what the terminal's floor and a further `rate_bps` of the backhaul carry.
 int limit_to_backhaul(const BeamOption& option, int unit_count, std::int64_t rate_bps) {
-  const std::int64_t unit_rate_bps = get_unit_rate_bps(option.cqi);
+  const std::int64_t unit_rate_bps = get_unit_rate_bps(option.cqi, option.bandwidth);
   const std::int64_t own_bps =
       option.held_bps > 0 ? option.held_bps : option.own_units * unit_rate_bps;
   const std::int64_t added_bps =
@@ -54,13 +54,15 @@ class PartBuilder {
 
   void add_part(const BeamOption& option, int max_units) {
     if (is_complete() || max_units <= 0) return;
-    const auto unit_count = static_cast<std::uint16_t>(std::min<std::int64_t>(
-        {get_required_units(missing_bps_, option.cqi), max_units, units_per_beam}));
+    const auto unit_count = static_cast<std::uint16_t>(
+        std::min<std::int64_t>({get_required_units(missing_bps_, option.cqi, option.bandwidth),
+                                max_units, units_per_beam}));
     parts_.push_back({option.node,
                       {option.beam, option.cqi, unit_count},
                       unit_count > get_unpreempted_units(option),
-                      unit_count > option.own_units && !option.is_reassignable});
-    missing_bps_ -= std::int64_t{unit_count} * get_unit_rate_bps(option.cqi);
+                      unit_count > option.own_units && !option.is_reassignable,
+                      option.bandwidth});
+    missing_bps_ -= std::int64_t{unit_count} * get_unit_rate_bps(option.cqi, option.bandwidth);
     if (is_complete()) trim_parts(parts_, rate_bps_);
   }
 
@@ -71,7 +73,8 @@ class PartBuilder {
     const auto get_rate_bps = [&](const BeamOption& option) {
       return std::ranges::count(parts_, option.node, &FloorPart::node) > 0
                  ? 0
-                 : std::int64_t{get_key_units(option)} * get_unit_rate_bps(option.cqi);
+                 : std::int64_t{get_key_units(option)} *
+                       get_unit_rate_bps(option.cqi, option.bandwidth);
     };
     while (!is_complete() && parts_.size() < max_part_count) {
       const auto best = std::ranges::max_element(options, {}, get_rate_bps);
@@ -114,10 +117,10 @@ FloorParts split_over_best_beams(const FloorNeed& need, std::span<const BeamOpti
 void trim_parts(FloorParts& parts, std::uint32_t rate_bps) {
   std::int64_t excess_bps = -std::int64_t{rate_bps};
   for (const FloorPart& part : parts) {
-    excess_bps += std::int64_t{part.floor.unit_count} * get_unit_rate_bps(part.floor.cqi);
+    excess_bps += get_rate_bps(part.floor, part.bandwidth);
   }
   for (auto part = parts.rbegin(); part != parts.rend(); ++part) {
-    const std::int64_t unit_rate_bps = get_unit_rate_bps(part->floor.cqi);
+    const std::int64_t unit_rate_bps = get_unit_rate_bps(part->floor.cqi, part->bandwidth);
     const auto removed_units =
         std::clamp<std::int64_t>(excess_bps / unit_rate_bps, 0, part->floor.unit_count);
     part->floor.unit_count -= removed_units;
@@ -130,12 +133,12 @@ void trim_parts(FloorParts& parts, std::uint32_t rate_bps) {
 
 FloorParts find_free_floors(const FloorNeed& need, std::span<const BeamOption> options) {
   FloorParts best_parts;
-  std::tuple<bool, bool, bool, bool, bool, bool, bool, Cqi, int> best_key;
+  std::tuple<bool, bool, bool, bool, bool, bool, bool, std::uint32_t, int> best_key;
   for (const BeamOption& option : options) {
     const int max_units = get_unpreempted_units(option);
     if (max_units == 0) continue;
-    const int left_units =
-        max_units - static_cast<int>(get_required_units(need.rate_bps, option.cqi));
+    const int left_units = max_units - static_cast<int>(get_required_units(
+                                           need.rate_bps, option.cqi, option.bandwidth));
     const bool is_whole = left_units >= 0 && !(need.keeps_floors && option.is_reassignable);
     const std::tuple key{is_whole,
                          !option.is_draining,
@@ -144,7 +147,7 @@ FloorParts find_free_floors(const FloorNeed& need, std::span<const BeamOption> o
                          left_units >= contention_threshold_units,
                          option.has_reservation,
                          option.has_link,
-                         option.cqi,
+                         get_unit_rate_bps(option.cqi, option.bandwidth),
                          left_units};
     if (!best_parts.empty() && key <= best_key) continue;
     const FloorParts parts =

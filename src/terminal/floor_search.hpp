@@ -15,6 +15,7 @@ struct BeamOption {
   AccessNodeId node{};
   BeamIndex beam = 0;
   Cqi cqi = 0;
+  Bandwidth bandwidth;
   int own_units = 0;  ///< Of the terminal's floor on this beam.
   int free_units = 0;
   std::span<const RankedUnits> lowest_ranks;
@@ -43,6 +44,7 @@ struct FloorPart {
   bool preempts = false;
   /// The part adds units that may need a quarantine, so it must be claimed ahead of time.
   bool needs_lead = false;
+  Bandwidth bandwidth;
 
   bool operator==(const FloorPart&) const = default;
 };

@@ -6,6 +6,7 @@
 #include "core/random.hpp"
 #include "core/timing.hpp"
 #include "core/work.hpp"
+#include "radio/link_budget.hpp"
 
 namespace skylease::terminal {
 namespace {
@@ -107,7 +108,7 @@ std::span<const BeamOption> FloorSearcher::list_options(const Terminal& terminal
     };
     if (tops_up && view.working_bps > 0 && !view.is_pending &&
         std::ranges::none_of(options, has_beam)) {
-      options.push_back({view.node, view.floor.beam, view.floor.cqi});
+      options.push_back({view.node, view.floor.beam, view.floor.cqi, view.bandwidth});
     }
   }
   for (BeamOption& option : options) {
@@ -178,10 +179,10 @@ void FloorSearcher::claim_parts(const Terminal& terminal, const FloorSet& floors
     surplus_bps -= rate_bps;
     return true;
   };
-  for (const auto& [node, floor, preempts, needs_lead] : parts) {
+  for (const auto& [node, floor, preempts, needs_lead, bandwidth] : parts) {
     const FloorView* view = floors.find_floor(node);
-    if (view &&
-        (view->floor == floor || !try_give_up(view->get_serving_bps() - get_rate_bps(floor))))
+    if (view && (view->floor == floor ||
+                 !try_give_up(view->get_serving_bps() - get_rate_bps(floor, bandwidth))))
       continue;
     if (view && floors.may_need_failing_floors() && floor.beam == view->held_floor.beam &&
         floor.unit_count < view->held_floor.unit_count)

@@ -10,10 +10,6 @@
 
 namespace skylease::terminal {
 
-std::int64_t get_rate_bps(Floor floor) {
-  return std::int64_t{floor.unit_count} * get_unit_rate_bps(floor.cqi);
-}
-
 FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const NodeTable& nodes,
                    Radio& radio, Epoch epoch)
     : terms_(terminal.admission.terms),
@@ -31,7 +27,7 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
     const NodeState& node = nodes.get_node(link.node);
     const Floor held_floor = claims.get_held_floor(link);
     if (held_floor.is_empty() || node.has_failed(epoch)) continue;
-    FloorView view{link.node, &link, held_floor, held_floor};
+    FloorView view{link.node, &link, held_floor, held_floor, link.grant.bandwidth};
     view.working_epochs = count_epochs(link.node, view.floor);
     view.is_durable = view.working_epochs == claim_lead_epochs;
     view.is_suspected = !node.is_healthy();
@@ -52,13 +48,14 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
         (view.working_epochs > 0 || (radio.get_observation(terminal.user).faded &&
                                      (radio.get_beams(terminal.user, link.node, epoch + 1) &
                                       to_beam_mask(held_floor.beam)) != 0)))
-      view.unfaded_bps = get_rate_bps(held_floor);
+      view.unfaded_bps = get_rate_bps(held_floor, view.bandwidth);
     const bool can_adopt = link.held || (view.is_renewed && link.version_recorded);
-    if (can_adopt && view.working_epochs > 0) view.expected_bps = get_rate_bps(held_floor);
-    view.remaining_bps = std::min(view.expected_bps, get_rate_bps(next_floor));
+    if (can_adopt && view.working_epochs > 0)
+      view.expected_bps = get_rate_bps(held_floor, view.bandwidth);
+    view.remaining_bps = std::min(view.expected_bps, get_rate_bps(next_floor, view.bandwidth));
     if (link.held && view.working_epochs > 0) {
-      view.working_bps = get_rate_bps(next_floor);
-      view.unpreempted_bps = get_rate_bps(held_floor);
+      view.working_bps = get_rate_bps(next_floor, view.bandwidth);
+      view.unpreempted_bps = get_rate_bps(held_floor, view.bandwidth);
     }
     views_.push_back(view);
   }
@@ -71,8 +68,10 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
     }
     auto view = std::ranges::find(views_, pending.node, &FloorView::node);
     if (view == views_.end())
-      view = views_.insert(view, {pending.node, terminal.find_link(pending.node)});
-    const std::int64_t pending_bps = get_rate_bps(pending.claim.floor);
+      view = views_.insert(view, {.node = pending.node,
+                                  .link = terminal.find_link(pending.node),
+                                  .bandwidth = nodes.get_bandwidth(pending.node)});
+    const std::int64_t pending_bps = get_rate_bps(pending.claim.floor, view->bandwidth);
     view->has_equal_held_floor =
         view->is_established() && view->held_floor.beam == pending.claim.floor.beam &&
         !view->has_notice &&
@@ -95,14 +94,15 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
     view->expected_bps =
         view->is_guaranteed ? claimed_bps : std::min(view->expected_bps, claimed_bps);
     view->remaining_bps = std::min(
-        view->expected_bps, view->is_guaranteed ? get_rate_bps(view->floor) : view->remaining_bps);
+        view->expected_bps,
+        view->is_guaranteed ? get_rate_bps(view->floor, view->bandwidth) : view->remaining_bps);
     view->is_suspected = is_monitored && node.is_serving() && !node.is_healthy();
   }
   std::ranges::stable_sort(views_, std::greater{}, [&](const FloorView& view) {
-    return std::tuple(std::min<std::int64_t>(get_rate_bps(view.floor), terms_.min_rate_bps),
-                      view.link && !view.is_contended(),
-                      view.link && view.link->grant.origin == GrantOrigin::plan,
-                      view.link && view.link->held);
+    return std::tuple(
+        std::min<std::int64_t>(get_rate_bps(view.floor, view.bandwidth), terms_.min_rate_bps),
+        view.link && !view.is_contended(),
+        view.link && view.link->grant.origin == GrantOrigin::plan, view.link && view.link->held);
   });
 }
 
@@ -152,7 +152,7 @@ bool FloorSet::is_secured(bool trusts_suspected_nodes) const {
   for (const FloorView& view : views_) {
     if (view.is_durable && (trusts_suspected_nodes || !view.is_suspected) &&
         ++part_count <= terms_.max_links) {
-      rate_bps += get_rate_bps(view.floor);
+      rate_bps += get_rate_bps(view.floor, view.bandwidth);
     }
   }
   return rate_bps >= terms_.min_rate_bps;

@@ -8,8 +8,6 @@
 
 namespace skylease::terminal {
 
-std::int64_t get_rate_bps(Floor floor);
-
 /// A terminal's floor on one access node.
 struct FloorView {
   AccessNodeId node{};
@@ -17,6 +15,7 @@ struct FloorView {
   /// What the link will hold after its pending claim or preemption.
   Floor floor;
   Floor held_floor;  ///< See `ClaimState::get_held_floor`.
+  Bandwidth bandwidth;
   /// What `held_floor` carries in the next epoch, and for how many epochs it does.
   std::int64_t working_bps = 0;
   Epoch working_epochs = 0;

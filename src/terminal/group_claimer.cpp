@@ -18,7 +18,7 @@ bool is_renewing(const NodeState& node) { return node.is_announcing() && !node.i
 
 std::optional<BeamIndex> GroupClaimer::find_lasting_beam(UserId user, AccessNodeId node) const {
   const Epoch epoch = clock_.get_current_epoch();
-  for (unsigned mask = radio_.get_beams(user, node, epoch + 1); mask != 0; mask &= mask - 1) {
+  for (BeamMask mask = radio_.get_beams(user, node, epoch + 1); mask != 0; mask &= mask - 1) {
     const auto beam = static_cast<BeamIndex>(std::countr_zero(mask));
     if (radio_.get_lowest_cqi(user, node, beam, epoch + 1, epoch + turn_horizon_epochs) >=
         group_cqi)
@@ -114,7 +114,9 @@ std::optional<Grant> GroupClaimer::find_turn(UserId user, AccessNodeId node) con
     const auto member = std::ranges::lower_bound(users, user);
     if (member == users.end() || *member != user) continue;
     const auto unit = static_cast<std::uint16_t>(row.units.first_unit + (member - users.begin()));
-    return Grant{user, row.region, row.beam, group_cqi, row.origin, 1, {{unit, 1}}};
+    Grant grant{user, row.region, row.beam, group_cqi, row.origin, 1, {{unit, 1}}};
+    grant.bandwidth = nodes_.get_bandwidth(node);
+    return grant;
   }
   return std::nullopt;
 }

@@ -25,7 +25,7 @@ void LinkRecorder::record_version(Link& link, Epoch start_epoch, Epoch end_epoch
   if (!link.has_units()) history.add_record(record);
   for (const UnitRange& range : link.grant.ranges) {
     record.units = range;
-    record.rate_bps = range.unit_count * get_unit_rate_bps(link.grant.cqi);
+    record.rate_bps = range.unit_count * get_unit_rate_bps(link.grant.cqi, link.grant.bandwidth);
     history.add_record(record);
   }
   link.version_recorded = true;

@@ -35,7 +35,8 @@ bool has_free_slot(const Terminal& terminal) {
 bool has_unretained_units(const Grant& grant, std::uint32_t min_rate_bps) {
   if (min_rate_bps == 0 || grant.cqi == 0) return false;
   const int floor_units = grant.floor.kind == FloorKind::copy ? 0 : grant.floor.unit_count;
-  return floor_units < std::min(count_units(grant), get_beam_units(min_rate_bps, grant.cqi));
+  return floor_units <
+         std::min(count_units(grant), get_beam_units(min_rate_bps, grant.cqi, grant.bandwidth));
 }
 
 void set_version(Link& link, const MapHeader& map, Grant grant, Term term, Time now) {
@@ -110,7 +111,8 @@ LinkTable::LinkClass LinkTable::classify_link(const Terminal& terminal, const Li
 LinkTable::RetentionRank LinkTable::get_retention_rank(const Terminal& terminal,
                                                        const Link& link) const {
   const Grant& grant = link.grant;
-  const std::uint32_t floor_bps = grant.floor.unit_count * get_unit_rate_bps(grant.cqi);
+  const std::uint32_t floor_bps =
+      grant.floor.unit_count * get_unit_rate_bps(grant.cqi, grant.bandwidth);
   return {classify_link(terminal, link), std::min(floor_bps, terminal.admission.terms.min_rate_bps),
           grant.origin != GrantOrigin::restore};
 }

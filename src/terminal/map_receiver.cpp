@@ -254,9 +254,11 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
   if (node.users.empty()) session.last_map_time = clock_.get_running_time();
   charge_work(Work::applied_grant, part.grants.size());
   terminals_.prefetch_terminals(part.grants, &Grant::user);
+  const Bandwidth bandwidth = network_.get_bandwidth(header.node);
   for (Grant& row : part.grants) {
     std::optional<Grant> grant = session.grants.add_row(std::move(row));
     if (!grant) continue;
+    grant->bandwidth = bandwidth;
     const Term term = find_term(map, grant->region);
     if (is_regression) {
       links_.discard_grant(header, std::move(*grant), term);
@@ -308,7 +310,7 @@ void MapReceiver::apply_group_grants(const MapHeader& header, MapPart& part, boo
           .term = find_term(part.map, region),
           .sent = header.sent,
           .received = clock_.get_time(),
-          .rate_bps = get_unit_rate_bps(group_cqi),
+          .rate_bps = get_unit_rate_bps(group_cqi, network_.get_bandwidth(header.node)),
           .units = {static_cast<std::uint16_t>(row.first_unit()), 1},
           .access_node = header.node,
           .region = region,

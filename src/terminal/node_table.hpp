@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "terminal/terminal.hpp"
+#include "topology/network.hpp"
 
 namespace skylease::terminal {
 
@@ -65,7 +66,10 @@ struct NodeState {
 /// Stores the state of each access node, at a fixed address from its first mutable access.
 class NodeTable {
  public:
-  explicit NodeTable(std::size_t node_count) : nodes_(node_count) {}
+  explicit NodeTable(const Network& network)
+      : network_(network), nodes_(network.get_access_node_count()) {}
+
+  Bandwidth get_bandwidth(AccessNodeId node) const { return network_.get_bandwidth(node); }
 
   std::size_t get_node_count() const { return nodes_.size(); }
   void set_node_count(std::size_t node_count) { nodes_.resize(node_count); }
@@ -91,6 +95,7 @@ class NodeTable {
   }
 
  private:
+  const Network& network_;
   std::vector<std::unique_ptr<NodeState>> nodes_;
   NodeState initial_state_;
 };

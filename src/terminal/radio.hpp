@@ -14,9 +14,7 @@
 
 namespace skylease::terminal {
 
-inline constexpr BeamMask all_beams = 0xffff;
-
-constexpr BeamMask to_beam_mask(BeamIndex beam) { return static_cast<BeamMask>(1U << beam); }
+inline constexpr BeamMask all_beams = ~BeamMask{0};
 
 /// Returns the first multiple of `horizon`, a power of two, after `epoch + horizon`. Predictions
 /// use such epochs so that all terminals share a few satellite positions.

@@ -26,8 +26,8 @@ void RoomCache::request_room(AccessNodeId node, BeamIndex beam, RegionId region)
   const Time now = clock_.get_time();
   if (now >= std::exchange(entry.last_query_time, now) + lifetime_) entry.first_query_time = now;
   RoomQuery& query = queries_[node];
-  query.beam_mask |= 1U << beam;
-  if (now < entry.waiter_time + room_lifetime) query.waiting_beam_mask |= 1U << beam;
+  query.beam_mask |= to_beam_mask(beam);
+  if (now < entry.waiter_time + room_lifetime) query.waiting_beam_mask |= to_beam_mask(beam);
   query.regions.insert(region);
 }
 
@@ -56,7 +56,7 @@ bool RoomCache::apply_reply(AccessNodeId node, const wire::ClaimReply& reply) {
   }
   for (const wire::BeamRoom& room : reply.rooms()) {
     auto lowest_ranks = decode_rows<RankedUnits>(room.lowest_ranks());
-    if (!lowest_ranks || room.beam() >= beams_per_satellite ||
+    if (!lowest_ranks || room.beam() >= max_beams_per_node ||
         std::abs(std::int64_t{room.free_units()}) > 2 * units_per_beam) {
       return false;
     }

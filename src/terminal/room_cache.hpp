@@ -23,8 +23,8 @@ struct BeamRoom {
 };
 
 struct RoomQuery {
-  unsigned beam_mask = 0;
-  unsigned waiting_beam_mask = 0;  ///< The beams that a suspended minimum could use.
+  BeamMask beam_mask = 0;
+  BeamMask waiting_beam_mask = 0;  ///< The beams that a suspended minimum could use.
   boost::container::flat_set<RegionId> regions;
 };
 

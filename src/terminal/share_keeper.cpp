@@ -104,7 +104,8 @@ void ShareKeeper::claim_share(Terminal& terminal, bool needs_units) {
       const std::vector<BeamOption>& options = survey_.list_options(terminal, epoch_count);
       if (options.empty()) continue;
       return std::ranges::max(options, {}, [&](const BeamOption& option) {
-        return std::tuple(option.free_units > 0, !option.is_draining, option.has_units, option.cqi,
+        return std::tuple(option.free_units > 0, !option.is_draining, option.has_units,
+                          get_unit_rate_bps(option.cqi, option.bandwidth),
                           mix_bits(to_index(terminal.user) + to_index(option.node)));
       });
     }
@@ -126,7 +127,8 @@ void ShareKeeper::claim_share(Terminal& terminal, bool needs_units) {
                   needs_units && terminal.demand_bps == 0 ? ClaimKind::recovery : ClaimKind::share};
   if (needs_units) {
     claim.floor = {option->beam, option->cqi};
-    claim.cap_units = get_beam_units(std::max(terminal.demand_bps, 1U), option->cqi);
+    claim.cap_units =
+        get_beam_units(std::max(terminal.demand_bps, 1U), option->cqi, option->bandwidth);
   }
   terminal.claimed_demand_bps = terminal.demand_bps;
   claims_.send_claim(terminal, option->node, claim);
@@ -144,7 +146,7 @@ void ShareKeeper::claim_first_unit(const Terminal& terminal) {
   if (parts.empty() && now >= terminal.first_unit_wait_start + first_unit_preemption_delay) {
     parts = find_preempting_floors(need, options);
   }
-  for (const auto& [node, floor, preempts, needs_lead] : parts) {
+  for (const auto& [node, floor, preempts, needs_lead, bandwidth] : parts) {
     claims_.send_claim(
         terminal, node,
         {.kind = ClaimKind::first_unit,

@@ -62,7 +62,7 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
       reviews_(get_initial_users(network, sender_.get_host_index()), clock_.get_time()),
       terminals_(get_initial_users(network, sender_.get_host_index()),
                  get_host_users(network, sender_.get_host_index()).user_count, radio, reviews_),
-      nodes_(network.get_access_node_count()),
+      nodes_(network),
       assessor_(clock_, radio, nodes_),
       recorder_(context, nodes_),
       groups_(clock_, radio, terminals_, nodes_, sender_, context),

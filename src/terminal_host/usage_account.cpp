@@ -178,7 +178,7 @@ void UsageAccount::observe_channel(const terminal::Terminal& terminal, terminal:
   });
   const auto test_grant = [&](const GrantSpan& grant) {
     if (grant.start_epoch > epoch || grant.end_epoch < epoch ||
-        radio.get_cqi(user_, grant.node, terminal::to_beam_mask(grant.beam), epoch) >= grant.cqi)
+        radio.get_cqi(user_, grant.node, to_beam_mask(grant.beam), epoch) >= grant.cqi)
       return;
     const auto previous = std::ranges::find_if(channel_failures_, [&](const ChannelFailure& other) {
       return other.node == grant.node && other.version == grant.version &&

@@ -57,7 +57,8 @@ void WorldRadio::extend_users(std::uint32_t end_user) {
     if (std::exchange(previous_vehicle, profile.vehicle) != profile.vehicle) {
       vehicles_.push_back(tracker_.make_vehicle(user));
     }
-    antennas_.push_back({static_cast<std::uint32_t>(vehicles_.size() - 1), profile.shadowing_db});
+    antennas_.push_back(
+        {static_cast<std::uint32_t>(vehicles_.size() - 1), profile.get_lasting_loss_db(network_)});
   }
 }
 
@@ -126,10 +127,11 @@ std::optional<double> WorldRadio::get_best_snr_db(const Vehicle& vehicle, Access
                                                   BeamMask beams, Epoch epoch) {
   const auto interval_count = static_cast<std::uint8_t>(
       std::max<Epoch>(0, (epoch - get_interval_start(epoch_)) / avoidance_interval_epochs));
-  const SignalKey key{epoch, predict_tile(vehicle, epoch), satellite, beams, interval_count};
+  const SignalKey key{epoch, predict_tile(vehicle, epoch), satellite, interval_count, beams};
+  const BeamMask folded_beams = (beams | beams >> 16 | beams >> 32 | beams >> 48) & UINT16_MAX;
   const std::uint64_t hash =
       mix_bits((std::uint64_t{to_index(key.tile)} << 44) ^
-               (std::uint64_t{to_index(satellite)} << 28) ^ (std::uint64_t{beams} << 12) ^ epoch);
+               (std::uint64_t{to_index(satellite)} << 28) ^ (folded_beams << 12) ^ epoch);
   CachedSignal& signal = signals_[hash % signals_.size()];
   if (signal.key == key) return signal.snr_db;
   signal = {key};
@@ -137,7 +139,7 @@ std::optional<double> WorldRadio::get_best_snr_db(const Vehicle& vehicle, Access
   const std::optional<SatelliteFrame>& frame = get_frame(satellite, epoch);
   if (!frame) return std::nullopt;
   const Vec3 centre = predict_tile_centre(vehicle, epoch);
-  for (unsigned mask = beams & get_covering_beams(*frame, centre); mask != 0; mask &= mask - 1) {
+  for (BeamMask mask = beams & get_covering_beams(*frame, centre); mask != 0; mask &= mask - 1) {
     const double snr_db = get_clear_sky_snr_db(*frame, centre, std::countr_zero(mask));
     signal.snr_db = std::max(snr_db, signal.snr_db.value_or(snr_db));
   }
@@ -156,13 +158,13 @@ std::optional<double> WorldRadio::get_best_snr_db(const Vehicle& vehicle, Access
 
 terminal::Observation WorldRadio::get_observation(UserId user) {
   Vehicle& vehicle = get_vehicle(user);
-  const float shadowing_db = get_antenna(user).shadowing_db;
+  const float loss_db = get_antenna(user).loss_db;
   return {.position = tracker_.get_position(vehicle, epoch_),
           .tile = vehicle.tile,
           .next_tile = vehicle.next_tile,
           .crossing_epoch = vehicle.crossing_epoch,
-          .satellite_loss_db = static_cast<float>(shadowing_db + vehicle.fade.rain_loss_db),
-          .cell_loss_db = shadowing_db,
+          .satellite_loss_db = static_cast<float>(loss_db + vehicle.fade.rain_loss_db),
+          .cell_loss_db = loss_db,
           .moving = vehicle.is_moving(),
           .faded = vehicle.fade != Fade{},
           .near_cell = vehicle.near_cell,
@@ -189,15 +191,15 @@ BeamMask WorldRadio::get_beams(UserId user, AccessNodeId node, Epoch epoch) {
 
 Cqi WorldRadio::get_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch epoch) {
   Vehicle& vehicle = get_vehicle(user);
-  const float shadowing_db = get_antenna(user).shadowing_db;
+  const float loss_db = get_antenna(user).loss_db;
   if (!network_.is_satellite(node)) {
     const GroundCell& cell = network_.get_cell(node);
     if ((beams & 1) == 0 || !cell.lifetime.contains(epoch)) return 0;
-    return get_true_cell_cqi(cell, tracker_.get_position(vehicle, epoch), shadowing_db,
-                             vehicle.fade);
+    return get_true_cell_cqi(cell, tracker_.get_position(vehicle, epoch),
+                             loss_db - network_.get_max_receive_gain_db(), vehicle.fade);
   }
   const std::optional<double> snr_db = get_best_snr_db(vehicle, node, beams, epoch);
-  return snr_db ? get_true_satellite_cqi(*snr_db, shadowing_db, vehicle.fade) : 0;
+  return snr_db ? get_true_satellite_cqi(*snr_db, loss_db, vehicle.fade) : 0;
 }
 
 std::vector<AccessNodeId> WorldRadio::find_candidate_nodes(UserId user) {

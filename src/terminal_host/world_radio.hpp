@@ -43,16 +43,16 @@ class WorldRadio : public terminal::Radio {
  private:
   struct Antenna {
     std::uint32_t vehicle_index = 0;
-    float shadowing_db = 0;
+    float loss_db = 0;  ///< See `UserProfile::get_lasting_loss_db`.
   };
 
   struct SignalKey {
     Epoch epoch = Vehicle::expired;
     TileId tile{};
     AccessNodeId satellite{};
-    BeamMask beams = 0;
     /// From the current avoidance interval to that of `epoch`.
     std::uint8_t interval_count = 0;
+    BeamMask beams = 0;
 
     bool operator==(const SignalKey&) const = default;
   };

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <boost/container/small_vector.hpp>
+#include <utility>
 
 #include "core/work.hpp"
 #include "topology/backhaul.hpp"
@@ -27,7 +28,7 @@ struct SkyTrack {
   double max_power = 0;
   const SatelliteMotion* motion = nullptr;
   /// Memoizes `compute_colour_power`; 0 if unknown.
-  mutable std::array<float, beams_per_satellite / 2> colour_powers{};
+  mutable std::array<float, colour_count> colour_powers{};
 };
 
 using SkyTracks = boost::container::small_vector<SkyTrack, 64>;
@@ -36,7 +37,8 @@ using SkyTracks = boost::container::small_vector<SkyTrack, 64>;
 SkyTracks find_tracks(const Network& network, std::span<const SatelliteMotion> motions,
                       const Vec3& point) {
   const double min_sine = std::sin(to_radians(network.elevation_mask_deg - neighbour_angle_deg));
-  const double nadir_power = to_power_ratio(nadir_free_space_snr_db);
+  double zenith_snr_db = default_zenith_snr_db;
+  double nadir_power = to_power_ratio(zenith_snr_db);
   SkyTracks tracks;
   for (const SatelliteMotion& motion : motions) {
     const Vec3 start = motion.start->position - point;
@@ -48,8 +50,11 @@ SkyTracks find_tracks(const Network& network, std::span<const SatelliteMotion> m
     const double end_scale = 1 / get_length(end);
     const double amplitude =
         (motion.start->radius_km - earth_radius_km) * std::max(start_scale, end_scale);
+    if (std::exchange(zenith_snr_db, motion.start->zenith_snr_db) != motion.start->zenith_snr_db)
+      nadir_power = to_power_ratio(zenith_snr_db);
     tracks.push_back(
-        {start * start_scale, end * end_scale, nadir_power * amplitude * amplitude, &motion});
+        {start * start_scale, end * end_scale,
+         motion.start->grid->get_max_colour_gain() * nadir_power * amplitude * amplitude, &motion});
   }
   charge_work(Work::satellite_test, motions.size());
   charge_work(Work::sky_track, tracks.size());
@@ -78,36 +83,52 @@ double get_min_separation_deg(const SkyTrack& first, const SkyTrack& second) {
   return std::max(0.0, to_degrees(chord) - track_tolerance_deg);
 }
 
-/// Returns the beams that can cover `point` during the interval. No beam is crossed within one.
+/// Returns the beams that can cover `point` during the interval.
 BeamMask find_interval_beams(const SatelliteMotion& motion, const Vec3& point) {
-  const FootprintPoint start = project_point(*motion.start, point);
-  const FootprintPoint end = project_point(*motion.end, point);
-  BeamMask beams = 0;
-  for (const double along : {start.along, end.along}) {
-    for (const double across : {start.across, end.across}) {
-      beams |= find_beams({0, along, across, start.beam_margin});
-    }
-  }
-  return beams;
+  return find_beams_between(project_point(*motion.start, point), project_point(*motion.end, point),
+                            motion.start->beam_margin);
 }
 
 /// Returns the highest power that a satellite, with all beams transmitting, puts into the colour of
-/// `beam` at `point`. It is relative to the noise, at the terminal's peak gain.
+/// its `beam` at `point`. It is relative to the noise, at the terminal's peak gain.
 float compute_colour_power(const SatelliteMotion& motion, const Vec3& point, BeamIndex beam) {
   charge_work(Work::colour_power);
-  const auto get_power = [&](const SatelliteFrame& frame) {
-    const FootprintPoint projection = project_point(frame, point);
+  const auto get_power = [&](const FootprintPoint& projection) {
     const double centre_snr_db = compute_beam_centre_snr_db(projection);
     return to_power_ratio(centre_snr_db - compute_roll_off_db(projection, beam)) +
            sum_co_channel_power(projection, beam, centre_snr_db);
   };
-  return std::max(get_power(*motion.start), get_power(*motion.end));
+  const FootprintPoint start = project_point(*motion.start, point);
+  const FootprintPoint end = project_point(*motion.end, point);
+  float power = std::max(get_power(start), get_power(end));
+  // The peak of a narrow beam can pass between the ends. Samples that are a quarter of its width
+  // apart miss it by less than 0.1 dB.
+  const double min_width = start.grid->get_min_side() + 2 * start.beam_margin;
+  const int step_count = 1 + static_cast<int>(4 * std::abs(end.along - start.along) / min_width);
+  for (int step = 1; step < step_count; ++step) {
+    FootprintPoint sample = start;
+    for (const auto member :
+         {&FootprintPoint::along, &FootprintPoint::across, &FootprintPoint::height_km})
+      sample.*member = std::lerp(start.*member, end.*member, 1.0 * step / step_count);
+    power = std::max(power, get_power(sample));
+  }
+  return power;
 }
 
 struct Neighbour {
-  double get_interference(const Vec3& point, BeamIndex beam) const {
-    float& power = track->colour_powers[std::min(beam, get_same_colour_beam(beam))];
-    if (power == 0) power = compute_colour_power(*track->motion, point, beam);
+  /// Returns what it puts into `victim_beam`, which is a beam of `victim_grid`.
+  double get_interference(const Vec3& point, const BeamGrid& victim_grid,
+                          BeamIndex victim_beam) const {
+    const Colour colour = victim_grid.get_cell(victim_beam).colour;
+    float& power = track->colour_powers[colour];
+    if (power > 0) return gain * power;
+    const BeamGrid& grid = *track->motion->start->grid;
+    if (const auto beam = &grid == &victim_grid ? victim_beam : grid.find_beam(colour)) {
+      power = compute_colour_power(*track->motion, point, *beam);
+    } else if (const auto cross_polar_beam = grid.find_beam(colour ^ 1)) {
+      power = compute_colour_power(*track->motion, point, *cross_polar_beam) *
+              to_power_ratio(-cross_polar_isolation_db);
+    }
     return gain * power;
   }
 
@@ -118,7 +139,7 @@ struct Neighbour {
 
 /// `tracks` that start farther than `max_chord` from `victim` are not its neighbours.
 float compute_penalty_db(const SkyTrack& victim, const SkyTracks& tracks, double max_chord,
-                         const Vec3& point) {
+                         const Vec3& point, const ReceiveEnvelope& envelope) {
   boost::container::small_vector<Neighbour, 32> neighbours;
   double max_interference = 0;
   const auto get_x = [](const SkyTrack& track) { return track.start.x; };
@@ -128,7 +149,7 @@ float compute_penalty_db(const SkyTrack& victim, const SkyTracks& tracks, double
       continue;
     const double separation_deg = get_min_separation_deg(victim, *other);
     if (separation_deg > neighbour_angle_deg) continue;
-    const double gain = get_terminal_gain(separation_deg);
+    const double gain = envelope.get_gain(separation_deg);
     neighbours.push_back({gain, gain * other->max_power, &*other});
     max_interference += neighbours.back().max_interference;
   }
@@ -138,13 +159,14 @@ float compute_penalty_db(const SkyTrack& victim, const SkyTracks& tracks, double
   // Only the strongest neighbours are worth the cost of looking at their colours.
   std::ranges::sort(neighbours, std::greater(), &Neighbour::max_interference);
   double worst_interference = allowed_neighbour_interference;
-  for (unsigned beams = find_interval_beams(*victim.motion, point); beams != 0;
+  for (BeamMask beams = find_interval_beams(*victim.motion, point); beams != 0;
        beams &= beams - 1) {
     double interference = 0;
     double max_remainder = max_interference;
     for (const Neighbour& neighbour : neighbours) {
       if (max_remainder <= allowed_neighbour_interference) break;
-      interference += neighbour.get_interference(point, std::countr_zero(beams));
+      interference +=
+          neighbour.get_interference(point, *victim.motion->start->grid, std::countr_zero(beams));
       if (interference > max_neighbour_interference) return avoidance_penalty_db;
       max_remainder -= neighbour.max_interference;
     }
@@ -165,7 +187,8 @@ bool may_cover_point(const SatelliteMotion& motion, const Vec3& point) {
 }
 
 float compute_track_penalty_db(const Network& network, const SkyTrack& track,
-                               const SkyTracks& tracks, double max_chord, const Vec3& point) {
+                               const SkyTracks& tracks, double max_chord, const Vec3& point,
+                               const ReceiveEnvelope& envelope) {
   const auto& [satellite, start, end] = *track.motion;
   if (is_bent_pipe(network, satellite) &&
       !sees_any_gateway(network, get_epoch(start->time), start->position, end->position)) {
@@ -175,7 +198,8 @@ float compute_track_penalty_db(const Network& network, const SkyTrack& track,
       is_near_arc(*start, *end, point, network.gso_avoidance_deg)) {
     return avoidance_penalty_db;
   }
-  return network.has_interference() ? compute_penalty_db(track, tracks, max_chord, point) : 0;
+  return network.has_interference() ? compute_penalty_db(track, tracks, max_chord, point, envelope)
+                                    : 0;
 }
 
 bool has_penalties(const Network& network) {
@@ -210,10 +234,12 @@ Penalties compute_penalties(const Network& network, std::span<const SatelliteMot
     max_squared_travel = std::max(max_squared_travel, dot(travel, travel));
   }
   const double max_chord = get_max_neighbour_chord(std::sqrt(max_squared_travel));
+  const ReceiveEnvelope envelope(network.terminal_types);
   for (const SkyTrack& track : tracks) {
     const SatelliteMotion& motion = *track.motion;
     if (!may_cover_point(motion, point)) continue;
-    const float penalty_db = compute_track_penalty_db(network, track, tracks, max_chord, point);
+    const float penalty_db =
+        compute_track_penalty_db(network, track, tracks, max_chord, point, envelope);
     if (penalty_db > 0) penalties.entries.push_back({motion.satellite, penalty_db});
   }
   std::ranges::sort(penalties.entries, {}, &Penalties::Entry::satellite);
@@ -250,9 +276,9 @@ float compute_satellite_penalty_db(const Network& network, std::span<const Satel
       find_tracks(network, {nearby_motions.data(), nearby_motions.size()}, point);
   const auto track = std::ranges::find(
       tracks, satellite, [](const SkyTrack& other) { return other.motion->satellite; });
-  return track == tracks.end()
-             ? 0
-             : compute_track_penalty_db(network, *track, tracks, max_chord, point);
+  return track == tracks.end() ? 0
+                               : compute_track_penalty_db(network, *track, tracks, max_chord, point,
+                                                          ReceiveEnvelope(network.terminal_types));
 }
 
 IntervalFrames::IntervalFrames(const Network& network, Epoch epoch,

@@ -9,6 +9,14 @@ namespace {
 /// A point of a grid cell has been within that cell's beam for this long, on any ground track.
 constexpr double beam_margin_s = 3.1;
 
+double get_allowance_db(const Network& network) {
+  if (!network.has_interference()) return 0;
+  return get_interference_allowance_db(network.get_original_satellite_count(),
+                                       get_max_zenith_snr_db(network.payloads) -
+                                           default_zenith_snr_db +
+                                           get_side_lobe_excess_db(network.terminal_types));
+}
+
 }  // namespace
 
 std::optional<SatelliteFrame> compute_satellite_frame(const Network& network,
@@ -40,17 +48,19 @@ std::optional<SatelliteFrame> compute_orbit_frame(const Network& network, Access
   const double transverse_speed = get_length(normal);
   const Vec3 across_axis = normal * (1 / (transverse_speed * earth_radius_km * sin_footprint));
   const double max_ground_rate = transverse_speed / radius_km + earth_rotation_rad_per_s;
-  return SatelliteFrame{.position = state->position_km,
-                        .along_axis = cross(across_axis, up),
-                        .across_axis = across_axis,
-                        .radius_km = radius_km,
-                        .cos_footprint_angle = sin_mask * cos_nadir + cos_mask * sin_nadir,
-                        .beam_margin = beam_margin_s * max_ground_rate / sin_footprint,
-                        .interference_allowance_db =
-                            network.has_interference() ? get_interference_allowance_db(
-                                                             network.get_original_satellite_count())
-                                                       : 0,
-                        .time = time};
+  const Payload& payload = network.get_payload(satellite);
+  return SatelliteFrame{
+      .position = state->position_km,
+      .along_axis = cross(across_axis, up),
+      .across_axis = across_axis,
+      .radius_km = radius_km,
+      .cos_footprint_angle = sin_mask * cos_nadir + cos_mask * sin_nadir,
+      .beam_margin = beam_margin_s * max_ground_rate / sin_footprint,
+      .interference_allowance_db = get_allowance_db(network),
+      .time = time,
+      .grid = &get_beam_grid(payload.beam_columns, payload.beam_rows),
+      .zenith_snr_db = payload.zenith_snr_db + get_max_receive_gain_db(network.terminal_types),
+      .payload_number = network.get_satellite(satellite).payload_number};
 }
 
 BeamMask get_covering_beams(const SatelliteFrame& frame, const Vec3& point) {
@@ -64,9 +74,9 @@ double get_clear_sky_snr_db(const SatelliteFrame& frame, const Vec3& point, Beam
 
 BeamSignal find_primary_beam(const SatelliteFrame& frame, const Vec3& point) {
   const topology::FootprintPoint projection = topology::project_point(frame, point);
-  const int column = topology::find_interval(topology::column_edges, projection.across);
-  const int row = topology::find_interval(topology::get_row_edges(column), projection.along);
-  const auto beam = static_cast<BeamIndex>(topology::grid_size * column + row);
+  const int column = topology::find_interval(frame.grid->get_column_edges(), projection.across);
+  const int row = topology::find_interval(frame.grid->get_row_edges(column), projection.along);
+  const auto beam = static_cast<BeamIndex>(frame.grid->get_row_count() * column + row);
   return {beam, topology::compute_beam_snr_db(projection, beam)};
 }
 

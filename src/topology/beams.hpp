@@ -1,9 +1,6 @@
 // The definition of satellite coverage. A beam covers a tile in an epoch if it covers
 // `get_tile_centre(tile)` at `get_epoch_start(epoch)`, unless the tile avoids the satellite: see
 // topology/avoidance.hpp.
-//
-// The 16 beams are a 4 x 4 grid of equal areas over the footprint, aligned with the orbit:
-// beam = 4 * column + row, with columns from right to left and rows from back to front.
 #pragma once
 
 #include <cstdint>
@@ -11,6 +8,7 @@
 
 #include "core/resources.hpp"
 #include "core/time.hpp"
+#include "topology/beam_layout.hpp"
 #include "topology/network.hpp"
 
 namespace skylease {
@@ -30,13 +28,11 @@ struct SatelliteFrame {
   /// The loss that is budgeted for other satellites; 0 only in a network without interference.
   double interference_allowance_db = 0;
   Time time{};
+  const BeamGrid* grid = nullptr;
+  /// The payload's, for the terminal type with the highest gain.
+  double zenith_snr_db = default_zenith_snr_db;
+  std::uint16_t payload_number = 0;  ///< See `Satellite`.
 };
-
-/// No two points of one beam are farther apart than this fraction of the footprint's radius.
-inline constexpr double max_beam_diameter_per_footprint_radius = 0.85;
-
-/// Bit b is set for beam b.
-using BeamMask = std::uint16_t;
 
 /// Returns nothing outside the satellite's lifetime or if propagation fails. It then covers
 /// nothing.
@@ -56,7 +52,7 @@ inline bool is_above_mask(const SatelliteFrame& frame, const Vec3& point) {
   return get_mask_clearance(frame, point) >= 0;
 }
 
-/// Returns the beams that cover `point`: none below the mask, otherwise 1 to 4.
+/// Returns the beams that cover `point`: none below the mask, otherwise at least one.
 BeamMask get_covering_beams(const SatelliteFrame& frame, const Vec3& point);
 
 /// Returns the planned SINR of `beam`, which covers `point`, before penalties, shadowing and rain:

@@ -1,8 +1,10 @@
 #include "topology/network.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "core/errors.hpp"
+#include "radio/antenna.hpp"
 
 namespace skylease {
 
@@ -110,10 +112,42 @@ const Payload& Network::get_payload(AccessNodeId id) const {
   return number == 0 ? default_payload : payloads[number - 1];
 }
 
+int Network::get_max_beam_count() const {
+  int beam_count = default_beam_count;
+  for (const Payload& payload : payloads)
+    beam_count = std::max(beam_count, payload.get_beam_count());
+  return beam_count;
+}
+
+const TerminalType& Network::get_terminal_type(std::size_t number) const {
+  static const TerminalType default_type;
+  return number == 0 || number > terminal_types.size() ? default_type : terminal_types[number - 1];
+}
+
+double Network::get_max_receive_gain_db() const {
+  return skylease::get_max_receive_gain_db(terminal_types);
+}
+
+double get_max_zenith_snr_db(std::span<const Payload> payloads) {
+  double snr_db = default_zenith_snr_db;
+  for (const Payload& payload : payloads) snr_db = std::max(snr_db, payload.zenith_snr_db);
+  return snr_db;
+}
+
+std::vector<Bandwidth> list_bandwidths(std::span<const Payload> payloads,
+                                       std::span<const Satellite> satellites) {
+  std::set<Bandwidth> bandwidths;
+  for (const Payload& payload : payloads) bandwidths.insert(payload.bandwidth);
+  if (payloads.empty() || std::ranges::count(satellites, 0, &Satellite::payload_number) > 0)
+    bandwidths.emplace();
+  return {bandwidths.begin(), bandwidths.end()};
+}
+
 void adopt_network_update(Network updated, Network& network) {
   network.revision = updated.revision;
   network.api_agent_count = updated.api_agent_count;
   network.payloads = std::move(updated.payloads);
+  network.terminal_types = std::move(updated.terminal_types);
   network.satellites = std::move(updated.satellites);
   network.cells = std::move(updated.cells);
   network.added_satellite_ids = std::move(updated.added_satellite_ids);

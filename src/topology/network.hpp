@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,6 +14,8 @@
 #include "core/resources.hpp"
 #include "orbit/orbit.hpp"
 #include "radio/frequency_plan.hpp"
+#include "radio/terminal_type.hpp"
+#include "topology/payload.hpp"
 #include "topology/tiles.hpp"
 
 namespace skylease {
@@ -41,15 +44,6 @@ struct OrbitUpdate {
   Orbit orbit;
 
   bool operator==(const OrbitUpdate&) const = default;
-};
-
-/// What the satellites of one design carry. See topology/backhaul.hpp.
-struct Payload {
-  std::string name;
-  std::optional<std::uint64_t> feeder_bps;  ///< Absent: unlimited.
-  bool has_inter_satellite_links = true;    ///< Otherwise the satellite is a bent pipe.
-
-  bool operator==(const Payload&) const = default;
 };
 
 struct Satellite {
@@ -184,6 +178,7 @@ struct Network {
   double gso_avoidance_deg = 0;
   FrequencyPlan frequency_plan = FrequencyPlan::eight_colours;
   std::vector<Payload> payloads;
+  std::vector<TerminalType> terminal_types;
   std::vector<Satellite> satellites;
   std::vector<GroundCell> cells;
   /// Ascending. They belong to the last `satellites` and `cells`, which were added later.
@@ -237,7 +232,23 @@ struct Network {
     const std::size_t index = to_index(id) - get_original_satellite_count();
     return index < original_count ? index : original_count + find_id_index(added_cell_ids, id);
   }
-  int get_beam_count(AccessNodeId id) const { return is_satellite(id) ? beams_per_satellite : 1; }
+  int get_beam_count(AccessNodeId id) const {
+    if (!is_satellite(id)) return 1;
+    return payloads.empty() ? default_beam_count : get_payload(id).get_beam_count();
+  }
+  /// Returns the highest beam count of any payload, the default one included.
+  int get_max_beam_count() const;
+  Bandwidth get_bandwidth(AccessNodeId id) const {
+    return payloads.empty() ? Bandwidth{} : get_payload(id).bandwidth;
+  }
+  /// `number` is 0 for the default terminal, otherwise 1 plus an index of `terminal_types`.
+  const TerminalType& get_terminal_type(std::size_t number) const;
+  /// Planned SNRs are those of a terminal with this gain, the highest of any type.
+  double get_max_receive_gain_db() const;
+  /// Returns by how much the SNRs of a terminal type are below the planned ones.
+  double get_receive_loss_db(std::size_t terminal_type_number) const {
+    return get_max_receive_gain_db() - get_terminal_type(terminal_type_number).receive_gain_db;
+  }
   const Satellite& get_satellite(AccessNodeId id) const {
     return excerpt ? excerpt->get_satellite(id) : satellites[get_satellite_index(id)];
   }
@@ -309,6 +320,12 @@ struct Network {
 
   bool operator==(const Network&) const = default;
 };
+
+/// Returns the highest `zenith_snr_db` among `payloads` and the default payload.
+double get_max_zenith_snr_db(std::span<const Payload> payloads);
+/// Returns the distinct bandwidths of `payloads` and `satellites`, ascending.
+std::vector<Bandwidth> list_bandwidths(std::span<const Payload> payloads,
+                                       std::span<const Satellite> satellites);
 
 /// Returns a versioned binary encoding that `parse_network` restores exactly.
 std::string serialize_network(const Network& network);

@@ -172,6 +172,7 @@ Network build_network(NetworkInputs inputs, const Tunables& tunables) {
   network.gso_avoidance_deg = inputs.gso_avoidance_deg;
   network.frequency_plan = inputs.frequency_plan;
   network.payloads = std::move(inputs.payloads);
+  network.terminal_types = std::move(inputs.terminal_types);
   network.satellites = std::move(inputs.satellites);
   network.cells = std::move(inputs.cells);
   check_count("satellites and ground cells", network.get_access_node_count(), max_id_count);

@@ -27,6 +27,7 @@ struct NetworkInputs {
   double gso_avoidance_deg = 0;
   FrequencyPlan frequency_plan = FrequencyPlan::eight_colours;
   std::vector<Payload> payloads;
+  std::vector<TerminalType> terminal_types;
   std::vector<Satellite> satellites;
   std::vector<GroundCell> cells;
   std::vector<GatewayInput> gateways;

@@ -13,9 +13,17 @@ namespace {
 
 namespace stored = wire::stored_network;
 
-/// Version 2 added lifetimes, revisions, gateway moves and interference, and version 3 backhaul
-/// limits. A network without them is stored as version 2.
-constexpr std::uint32_t format_version = 3;
+/// Version 2 added lifetimes, revisions, gateway moves and interference, version 3 backhaul
+/// limits, and version 4 the radio members of payloads and terminal types.
+constexpr std::uint32_t format_version = 4;
+
+/// Returns the lowest version, from 2, whose programs read all of `network`.
+std::uint32_t get_required_version(const Network& network) {
+  if (!network.terminal_types.empty() ||
+      !std::ranges::all_of(network.payloads, &Payload::has_default_radio))
+    return 4;
+  return has_backhaul_limits(network) ? 3 : 2;
+}
 
 void encode_position(const Vec3& position, stored::Position& message) {
   message.set_x_km(position.x);
@@ -70,6 +78,17 @@ void encode_access_nodes(const Network& network, stored::Network& message) {
     entry.set_name(payload.name);
     if (payload.feeder_bps) entry.set_feeder_bps(*payload.feeder_bps);
     entry.set_is_bent_pipe(!payload.has_inter_satellite_links);
+    if (payload.has_default_radio()) continue;
+    entry.set_beam_columns(payload.beam_columns);
+    entry.set_beam_rows(payload.beam_rows);
+    entry.set_bandwidth_steps(payload.bandwidth.step_count);
+    entry.set_zenith_snr_db(payload.zenith_snr_db);
+  }
+  for (const TerminalType& type : network.terminal_types) {
+    auto& entry = *message.add_terminal_types();
+    entry.set_name(type.name);
+    entry.set_receive_gain_db(type.receive_gain_db);
+    entry.set_diameter_wavelengths(type.diameter_wavelengths);
   }
   for (const Satellite& satellite : network.satellites) {
     auto& entry = *message.add_satellites();
@@ -187,14 +206,38 @@ void decode_lifetime(const auto& message, auto& node) {
     node.lifetime = {message.lifetime().first_epoch(), message.lifetime().end_epoch()};
 }
 
+Payload decode_payload(const stored::Payload& entry) {
+  Payload payload{entry.name(), std::nullopt, !entry.is_bent_pipe()};
+  if (entry.has_feeder_bps()) payload.feeder_bps = entry.feeder_bps();
+  if (entry.has_beam_columns())
+    payload.beam_columns =
+        decode_id<std::uint8_t>(entry.beam_columns(), max_beams_per_node + 1, "beam_columns");
+  if (entry.has_beam_rows())
+    payload.beam_rows =
+        decode_id<std::uint8_t>(entry.beam_rows(), max_beams_per_node + 1, "beam_rows");
+  if (entry.has_bandwidth_steps())
+    payload.bandwidth = {
+        decode_id<std::uint16_t>(entry.bandwidth_steps(), UINT16_MAX, "bandwidth_steps")};
+  if (entry.has_zenith_snr_db()) payload.zenith_snr_db = entry.zenith_snr_db();
+  if (!payload.is_valid())
+    throw InputError(fmt::format("stored network: payload {} is out of range", payload.name));
+  return payload;
+}
+
 void decode_access_nodes(const stored::Network& message, Network& network) {
   std::ranges::transform(message.added_satellite_ids(),
                          std::back_inserter(network.added_satellite_ids), to_id<AccessNodeId>);
   std::ranges::transform(message.added_cell_ids(), std::back_inserter(network.added_cell_ids),
                          to_id<AccessNodeId>);
   for (const auto& entry : message.payloads()) {
-    network.payloads.push_back({entry.name(), std::nullopt, !entry.is_bent_pipe()});
-    if (entry.has_feeder_bps()) network.payloads.back().feeder_bps = entry.feeder_bps();
+    network.payloads.push_back(decode_payload(entry));
+  }
+  for (const auto& entry : message.terminal_types()) {
+    network.terminal_types.push_back(
+        {entry.name(), entry.receive_gain_db(), entry.diameter_wavelengths()});
+    if (!network.terminal_types.back().is_valid())
+      throw InputError(
+          fmt::format("stored network: terminal type {} is out of range", entry.name()));
   }
   network.satellites.reserve(message.satellites_size());
   for (const auto& entry : message.satellites()) {
@@ -333,7 +376,7 @@ void check_added_ids(const Network& network) {
 
 std::string serialize_network(const Network& network) {
   stored::Network message;
-  message.set_format_version(has_backhaul_limits(network) ? format_version : 2);
+  message.set_format_version(get_required_version(network));
   message.set_start_us(network.start.time_since_epoch().count());
   message.set_elevation_mask_deg(network.elevation_mask_deg);
   message.set_revision(network.revision);

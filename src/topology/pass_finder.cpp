@@ -67,13 +67,14 @@ class InterpolatedTrack {
         beam_margin_(fit_parabola(points, &FootprintPoint::beam_margin)),
         height_km_(fit_parabola(points, &FootprintPoint::height_km)),
         radius_km_(fit_parabola(points, &FootprintPoint::radius_km)),
-        interference_allowance_db_(points[1].interference_allowance_db) {}
+        middle_(points[1]) {}
 
   FootprintPoint get_point(Epoch epoch) const {
     const auto time = static_cast<double>(epoch - middle_epoch_);
-    return {clearance_.get_value(time),   along_.get_value(time),     across_.get_value(time),
-            beam_margin_.get_value(time), height_km_.get_value(time), radius_km_.get_value(time),
-            interference_allowance_db_};
+    return {
+        clearance_.get_value(time),        along_.get_value(time),     across_.get_value(time),
+        beam_margin_.get_value(time),      height_km_.get_value(time), radius_km_.get_value(time),
+        middle_.interference_allowance_db, middle_.zenith_snr_db,      middle_.grid};
   }
 
   std::pair<BeamMask, Epoch> find_stable_beams(Epoch epoch) const {
@@ -119,11 +120,12 @@ class InterpolatedTrack {
     if (point.clearance >= 0) {
       const double margin = point.beam_margin;
       const double tolerance = edge_tolerance_per_margin * margin;
-      const double row_distance = std::min(get_edge_distance(inner_row_edges, point.along, margin),
-                                           get_edge_distance(outer_row_edges, point.along, margin));
+      const double row_distance =
+          get_edge_distance(point.grid->get_all_row_edges(), point.along, margin);
       limit_epochs(row_distance - tolerance, along_.get_max_slope() + beam_margin_.get_max_slope());
-      limit_epochs(get_edge_distance(column_edges, point.across, margin) - tolerance,
-                   across_.get_max_slope() + beam_margin_.get_max_slope());
+      limit_epochs(
+          get_edge_distance(point.grid->get_column_edges(), point.across, margin) - tolerance,
+          across_.get_max_slope() + beam_margin_.get_max_slope());
     }
     return epochs;
   }
@@ -136,19 +138,19 @@ class InterpolatedTrack {
   Parabola beam_margin_;
   Parabola height_km_;
   Parabola radius_km_;
-  double interference_allowance_db_;
+  FootprintPoint middle_;  ///< For the members that are constant.
 };
 
 /// Appends passes that have only their epoch range, access node and beam.
 template <typename Track>
 void append_intervals(const Track& track, AccessNodeId satellite, const Lifetime& lifetime,
                       TileView& view) {
-  std::array<std::uint32_t, beams_per_satellite> open_pass_indexes{};
+  std::array<std::uint32_t, max_beams_per_node> open_pass_indexes;  // Of `previous_beams`.
   BeamMask previous_beams = 0;
   const Epoch end_epoch = std::min(view.horizon_epoch, lifetime.end_epoch);
   for (Epoch epoch = std::max(view.first_epoch, lifetime.first_epoch); epoch < end_epoch;) {
     const auto [beams, next_epoch] = track.find_stable_beams(epoch);
-    for (unsigned changed = beams ^ previous_beams; changed != 0; changed &= changed - 1) {
+    for (BeamMask changed = beams ^ previous_beams; changed != 0; changed &= changed - 1) {
       const auto beam = static_cast<BeamIndex>(std::countr_zero(changed));
       if ((beams >> beam & 1) != 0) {
         open_pass_indexes[beam] = view.passes.size();

@@ -44,6 +44,7 @@ struct ListedUser {
   std::optional<double> max_rate_kbps;  ///< 0 is no limit.
   std::optional<int> priority;
   std::optional<int> weight;
+  std::optional<std::uint8_t> terminal_type_number;
 
   bool operator==(const ListedUser&) const = default;
 };
@@ -93,8 +94,9 @@ struct PopulationSpec {
   std::vector<ListedUser> listed_users;
   double spread_km = 20;
   double speed_kmh = 0;
-  std::optional<double> heading_deg;  ///< Absent: each vehicle draws its own.
-  std::uint32_t vehicle_count = 0;    ///< 0: one for each user.
+  std::optional<double> heading_deg;      ///< Absent: each vehicle draws its own.
+  std::uint32_t vehicle_count = 0;        ///< 0: one for each user.
+  std::uint8_t terminal_type_number = 0;  ///< See `Network::get_terminal_type`.
 
   double min_rate_share = 0;
   double min_rate_kbps = 256;

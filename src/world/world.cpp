@@ -94,11 +94,15 @@ UserProfile World::get_user(UserId user) const {
                       .shadowing_db = static_cast<float>(random.draw_uniform(0, max_shadowing_db)),
                       .population_index = static_cast<std::uint16_t>(population_index),
                       .kind = spec.kind,
-                      .is_moving = population.is_moving()};
+                      .is_moving = population.is_moving(),
+                      .terminal_type_number = spec.terminal_type_number};
+  if (const ListedUser* const listed = find_listed_user(population, user))
+    profile.terminal_type_number = listed->terminal_type_number.value_or(spec.terminal_type_number);
   if (spec.external) {
     profile.arrival = infinite_time;
     if (const ExternalRecord* const record = external_users_.find_last_record(user)) {
       profile.terms = record->terms;
+      if (is_customer(user)) profile.terminal_type_number = record->terminal_type_number;
       profile.is_moving = external_users_.has_moved(user);
     }
   }

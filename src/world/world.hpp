@@ -46,6 +46,12 @@ struct UserProfile {
   std::uint16_t population_index = 0;
   UserKind kind = UserKind::fixed;
   bool is_moving = false;
+  std::uint8_t terminal_type_number = 0;  ///< See `Network::get_terminal_type`.
+
+  /// Returns by how much its SNRs in clear sky are below the planned ones, on all links.
+  float get_lasting_loss_db(const Network& network) const {
+    return shadowing_db + static_cast<float>(network.get_receive_loss_db(terminal_type_number));
+  }
 };
 
 namespace mobility {

@@ -40,7 +40,7 @@ class GrantAudit {
     Epoch end_epoch = std::numeric_limits<Epoch>::min();
   };
 
-  std::vector<Holder> holders_ = std::vector<Holder>(beams_per_satellite * units_per_beam);
+  std::vector<Holder> holders_ = std::vector<Holder>(default_beam_count * units_per_beam);
 };
 
 }  // namespace skylease

@@ -84,7 +84,7 @@ TEST_F(GroupGrantTest, MalformedRequestGrantsNothing) {
   send_request(0, {UserId{1}, UserId{1}});
   send_request(0, {UserId{2}, UserId{1}});
   send_request(0, {});
-  send_request(beams_per_satellite, {UserId{1}});
+  send_request(default_beam_count, {UserId{1}});
   run_for(1s);
   EXPECT_EQ(get_metric("malformed_messages_total"), 5);
   EXPECT_THAT(list_turn_epochs(), IsEmpty());

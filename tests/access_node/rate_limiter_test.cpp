@@ -41,7 +41,7 @@ class RateLimiterTest : public testing::Test {
   std::int64_t place_epoch() {
     std::ranges::copy(links_.take_notices(++epoch_), std::back_inserter(notices_));
     links_.place_epoch(epoch_, UINT8_MAX);
-    for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
+    for (BeamIndex beam = 0; beam < default_beam_count; ++beam) {
       for (const Grant& grant : links_.get_placement().list_grants(beam)) {
         const std::int64_t rate_bps =
             std::int64_t{get_unit_rate_bps(grant.cqi)} * get_units(to_index(grant.user), beam);
@@ -96,7 +96,7 @@ TEST_F(RateLimiterTest, FloorsComeFirstAndBeamsMeetAtOneLevel) {
   for (const int unit_count : {get_units(1, 1), get_units(2, 2), get_units(3, 2)})
     EXPECT_NEAR(unit_count, 200, 2);
   std::vector<ForeignLoad> loads;
-  links_.add_backhaul_loads(beams_per_satellite, loads);
+  links_.add_backhaul_loads(default_beam_count, loads);
   EXPECT_GE(loads.at(5).floor_units, units_per_beam - 600);
   EXPECT_NEAR(loads.at(5).elastic_count, units_per_beam / (200 * (1 + tunables_.share_tolerance)),
               1);

@@ -21,8 +21,7 @@ TEST(StreamedTrafficBound, IsAFewPercentAboveTheLinearProgram) {
                             static_cast<float>(random.draw_uniform(0, 3)),
                             rate_bps};
       users.push_back(user);
-      problem.add_user(channel.find_options(user.position, user.shadowing_db, user.fade),
-                       {0, rate_bps});
+      problem.add_user(channel.find_options(user.position, user.loss_db, user.fade), {0, rate_bps});
     }
     const double ratio =
         compute_streamed_traffic_bound_bps(channel, users) / compute_traffic_bound_bps(problem);

@@ -65,7 +65,8 @@ TEST_F(OutputTest, NamesStayTextInCsv) {
   scenario.ground_cells[0].name = "a,\"b\"";
   scenario.ground_cells[1].name = "=1+1";
   EXPECT_EQ(export_rows("access_nodes"),
-            "0,satellite,s.0.0\n1,cell,\"a,\"\"b\"\"\"\n2,cell,'=1+1\n3,cell,c\n");
+            "0,satellite,s.0.0,16,144\n1,cell,\"a,\"\"b\"\"\",1,144\n2,cell,'=1+1,1,144\n3,cell,c,"
+            "1,144\n");
 }
 
 TEST_F(OutputTest, NamesStayTextInHtml) {

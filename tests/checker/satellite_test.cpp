@@ -25,7 +25,7 @@ class SatelliteTest : public PlantedHistoryTest {
       if (get_beams(100) == 0 || get_beams(250) != 0) continue;
       for (set_epoch = 100; get_beams(set_epoch) != 0;) ++set_epoch;
       beam = std::countr_zero<BeamMask>(get_beams(50) & get_beams(set_epoch - 1));
-      if (beam < beams_per_satellite) return;
+      if (beam < default_beam_count) return;
     }
     FAIL() << "no satellite sets in epochs [100, 250]";
   }
@@ -92,7 +92,7 @@ TEST_F(SatelliteTest, GrantWorksOnlyAtAModulationThatTheTrueChannelSupports) {
 
 TEST_F(SatelliteTest, GrantWorksOnlyOnACoveringBeam) {
   serve_from_satellite(80);
-  add_grant(0, satellite, {80, 90}).beam = beams_per_satellite - 1 - beam;
+  add_grant(0, satellite, {80, 90}).beam = default_beam_count - 1 - beam;
   add_grant(0, first_cell, {90, end_epoch});
   EXPECT_EQ(count_lost_epochs(), (Counts{{"beam_change", 10}}));
 }

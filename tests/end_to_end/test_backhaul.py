@@ -23,6 +23,7 @@ def test_client_sees_full_gateways_and_the_run_keeps_their_limits(program, tmp_p
         wait_until(has_full_gateway)
         assert client.transport.send_request("GET", "/v1/network")["payloads"] == [{
             "name": "pipe", "feeder_bps": 30_000_000, "inter_satellite_links": False,
+            "beam_columns": 4, "beam_rows": 4, "bandwidth_mhz": 144, "zenith_snr_db": 18.8,
             "access_nodes": list(range(24)),
         }]
         assert process.wait(TIMEOUT_S + 20) == 0

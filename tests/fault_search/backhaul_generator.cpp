@@ -58,17 +58,6 @@ class BackhaulGenerator : ScenarioWriter {
     add_line("");
   }
 
-  void add_to_entries(std::string_view header, const auto& add_keys) {
-    const std::string previous = std::exchange(text_, {});
-    std::string_view rest = previous;
-    for (std::size_t start = 0; (start = rest.find(header)) != std::string_view::npos;) {
-      text_ += rest.substr(0, start + header.size());
-      rest.remove_prefix(start + header.size());
-      add_keys();
-    }
-    text_ += rest;
-  }
-
   double minimum_gbps_ = 0;
   double demand_gbps_ = 0;
 };

@@ -13,6 +13,7 @@
 #include "fault_search/cpu_load_generator.hpp"
 #include "fault_search/layout_generator.hpp"
 #include "fault_search/lowered_limits.hpp"
+#include "fault_search/payload_generator.hpp"
 #include "fault_search/realistic_generator.hpp"
 #include "fault_search/search.hpp"
 #include "fault_search/small_generator.hpp"
@@ -41,6 +42,12 @@ std::string generate_class_scenario(std::string_view class_name, std::uint64_t s
     return add_backhaul_limits(generate_small_scenario(seed, max_fault_count), seed);
   if (class_name == "backhaul-single") {
     return add_backhaul_limits(
+        generate_realistic_scenario(seed, FaultMode::single, max_fault_count), seed);
+  }
+  if (class_name == "payloads")
+    return add_random_payloads(generate_small_scenario(seed, max_fault_count), seed);
+  if (class_name == "payloads-single") {
+    return add_random_payloads(
         generate_realistic_scenario(seed, FaultMode::single, max_fault_count), seed);
   }
   if (class_name == "clocks") return generate_clock_scenario(seed, max_fault_count);
@@ -106,7 +113,8 @@ void add_options(CLI::App& app, Arguments& arguments) {
       app.add_option("--class", arguments.class_names, "Scenario classes; each is reported apart")
           ->delimiter(',')
           ->check(CLI::IsMember({"small", "low-limits", "clocks", "no-fault", "single", "several",
-                                 "starved", "dense", "backhaul", "backhaul-single"}));
+                                 "starved", "dense", "backhaul", "backhaul-single", "payloads",
+                                 "payloads-single"}));
   app.add_option("--seed", arguments.first_seed, "First seed");
   CLI::Option* count_option =
       app.add_option("--count", arguments.seed_count, "Number of seeds per class")

@@ -7,6 +7,7 @@
 #include <iterator>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "core/random.hpp"
 #include "orbit/orbit.hpp"
@@ -39,6 +40,18 @@ class ScenarioWriter {
   void add_area(LatLon centre, double radius_km) {
     add_line("area = {{ lat_deg = {:.3f}, lon_deg = {:.3f}, radius_km = {:.0f} }}", centre.lat_deg,
              centre.lon_deg, radius_km);
+  }
+
+  /// Calls `add_keys` after each occurrence of `header` in the text.
+  void add_to_entries(std::string_view header, const auto& add_keys) {
+    const std::string previous = std::exchange(text_, {});
+    std::string_view rest = previous;
+    for (std::size_t start = 0; (start = rest.find(header)) != std::string_view::npos;) {
+      text_ += rest.substr(0, start + header.size());
+      rest.remove_prefix(start + header.size());
+      add_keys();
+    }
+    text_ += rest;
   }
 
   int draw_integer(int low, int high) { return low + random_.draw_index(high - low + 1); }

@@ -1,4 +1,4 @@
-// Bent pipes, feeders and gateways in admission control.
+// Payloads, terminal types and gateways in admission control.
 #include "topology/backhaul.hpp"
 
 #include <gmock/gmock.h>
@@ -67,6 +67,58 @@ Saturation admit_until_refused(const Network& network,
     forecast.add_load(load);
     saturation.rate_mbps += load.terms.min_rate_bps / 1e6;
   }
+}
+
+/// Returns the sum of the minimums that one tile under `payload` admits.
+double find_capacity_mbps(const Payload& payload, const ServiceTerms& load_terms = terms) {
+  return admit_until_refused(make_network(payload, {{site}}), {make_load(load_terms)}).rate_mbps;
+}
+
+TEST(Payloads, CapacityFollowsTheBandwidth) {
+  const double default_mbps = find_capacity_mbps({});
+  for (const double scale : {0.25, 2.0}) {
+    EXPECT_NEAR(find_capacity_mbps({.bandwidth = Bandwidth::from_mhz(144 * scale)}) / default_mbps,
+                scale, 0.03 * scale);
+  }
+}
+
+TEST(Payloads, MinimumIsChargedForWholeUnitsOfItsBandwidth) {
+  // One unit carries either rate, so both admit as many users.
+  const Payload wide{.bandwidth = Bandwidth::from_mhz(800)};
+  EXPECT_NEAR(find_capacity_mbps(wide, {40'000}) / find_capacity_mbps(wide, {20'000}), 2, 0.01);
+}
+
+TEST(Payloads, MinimumMustFitThreeNarrowBeams) {
+  const Network network = make_network({.bandwidth = Bandwidth::from_mhz(1)}, {{site}});
+  EXPECT_TRUE(evaluate_alone(network).admitted);
+  EXPECT_EQ(evaluate_alone(network, make_load({15'000'000})).reason, AdmissionReason::no_capacity);
+}
+
+TEST(Payloads, PowerOfThePayloadAndGainOfTheTerminalAreEquivalent) {
+  const auto find_mbps = [](double zenith_snr_db, double gain_db) {
+    Network network = make_network({.zenith_snr_db = zenith_snr_db}, {{site}});
+    network.frequency_plan = FrequencyPlan::orthogonal;
+    network.terminal_types = {{.receive_gain_db = gain_db}};
+    AdmissionLoad load = make_load();
+    load.loss_db = static_cast<float>(network.get_receive_loss_db(1));
+    return admit_until_refused(network, {load}).rate_mbps;
+  };
+  const double default_mbps = find_mbps(18.8, 0);
+  EXPECT_NEAR(find_mbps(30.8, -12), default_mbps, 0.01 * default_mbps);
+  EXPECT_NEAR(find_mbps(10.8, 8), default_mbps, 0.01 * default_mbps);
+  EXPECT_GT(find_mbps(24.8, 0), 1.4 * default_mbps);
+  EXPECT_LT(find_mbps(12.8, 0), 0.7 * default_mbps);
+}
+
+TEST(Payloads, DistantTilesShareOnlyWideBeams) {
+  const auto find_mbps = [](std::uint8_t column_count, std::uint8_t row_count) {
+    const Network network =
+        make_network({.beam_columns = column_count, .beam_rows = row_count}, {{site}});
+    return admit_until_refused(network, {make_load(terms, {2, 10}), make_load(terms, {-2, 10})})
+        .rate_mbps;
+  };
+  // The tiles are 440 km apart across the track, so each strip covers both.
+  EXPECT_NEAR(find_mbps(8, 8) / find_mbps(1, 64), 2, 0.4);
 }
 
 TEST(Backhaul, BentPipeCoversOnlyNearAGateway) {

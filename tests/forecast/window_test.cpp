@@ -39,7 +39,7 @@ TEST_F(DenseSkyTest, LedgerIndexesCountOnlyNearbySatellites) {
   window.get_samples().front().append_links(tile, get_tile_centre(tile), links);
   ASSERT_GT(links.size(), 100U);
   EXPECT_LT(std::ranges::max(links, {}, [](TileLink link) { return link.beam_index; }).beam_index,
-            2 * links.size() * beams_per_satellite);
+            2 * links.size() * default_beam_count);
 }
 
 }  // namespace

@@ -7,7 +7,7 @@ import pandas as pd
 
 from .faults import get_node_indexes
 from .parallel import map_in_processes
-from .tables import BEAMS_PER_SATELLITE, EPOCH_MS, UNITS_PER_BEAM, iterate_rows
+from .tables import EPOCH_MS, UNITS_PER_BEAM, iterate_rows
 from .terms import select_acknowledgements, select_events, select_unreleased
 
 TERMS = ["min_rate_bps", "priority"]
@@ -207,10 +207,10 @@ def find_overcommits(history):
     A grant can overtake the acknowledgement, so a user whose last request is undecided is exempt.
     """
     grants, nodes = history.grants, history.access_nodes
-    is_cell = grants.access_node.isin(nodes.access_node[nodes.kind == "cell"])
+    beam_counts = grants.access_node.map(nodes.set_index("access_node").beam_count)
     exists = (
         grants.access_node.isin(nodes.access_node)
-        & grants.beam.between(0, np.where(is_cell, 0, BEAMS_PER_SATELLITE - 1))
+        & grants.beam.between(0, beam_counts - 1)
         & grants.first_unit.between(0, UNITS_PER_BEAM - grants.unit_count)
     )
     last_request = select_events(history, "request").groupby("user").sequence.max()

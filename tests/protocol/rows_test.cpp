@@ -38,11 +38,20 @@ TEST(Rows, RequestSurvivesEncodingWithItsLossRoundedUp) {
   EXPECT_FALSE(decoded.report.moving);
 }
 
+TEST(Rows, FloorsOfTheFirst16BeamsKeepTheirCodes) {
+  EXPECT_EQ(RowCodec<Floor>::encode_row({15, 2, 3}).front(), 15 + 16 * 2 + 256 * 3);
+  for (BeamIndex beam = 0; beam <= max_beams_per_node; ++beam) {
+    const Floor floor{beam, max_cqi, units_per_beam};
+    EXPECT_EQ(RowCodec<Floor>::decode_row(RowCodec<Floor>::encode_row(floor)),
+              beam < max_beams_per_node ? std::optional(floor) : std::nullopt);
+  }
+}
+
 TEST(Rows, RejectsIncompleteAndOutOfRangeLeases) {
   EXPECT_TRUE(can_decode<UserLease>({1, 15, 15, 10'000, 10'000, 0, 0, 63}));
   EXPECT_FALSE(can_decode<UserLease>({1, 15, 15, 10'000, 10'000, 0, 0, 64}));
   EXPECT_FALSE(can_decode<UserLease>({1, 15, 15, 10, 20, 0, 0}));
-  EXPECT_FALSE(can_decode<UserLease>({1, 16, 15, 10, 20, 0, 0, 0}));
+  EXPECT_FALSE(can_decode<UserLease>({1, max_beams_per_node, 15, 10, 20, 0, 0, 0}));
   EXPECT_FALSE(can_decode<UserLease>({1, 15, 16, 10, 20, 0, 0, 0}));
   EXPECT_FALSE(can_decode<UserLease>({1, 15, 0, 10, 20, 0, 0, 0}));
   EXPECT_FALSE(can_decode<UserLease>({1, 15, 15, 21, 20, 0, 0, 0}));

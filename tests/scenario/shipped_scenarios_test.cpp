@@ -3,6 +3,7 @@
 #include <map>
 
 #include "scenario/fixture.hpp"
+#include "scenario/payload_capacity.hpp"
 #include "scenario/survey.hpp"
 
 namespace skylease {
@@ -68,6 +69,22 @@ TEST(ShippedScenariosTest, StormUsersShareOneTile) {
                     {}, 1);
   EXPECT_THAT(world.count_subscribers(),
               ElementsAre(testing::Field(&TileSubscribers::subscriber_count, 330'000)));
+}
+
+TEST(ShippedScenariosTest, ConstellationsHaveTheirPublishedFigures) {
+  const auto load_network = [](const std::string& name) {
+    const Scenario scenario = load_shipped_scenario(name);
+    return make_network(scenario, make_world(scenario));
+  };
+  const Network oneweb = load_network("oneweb");
+  EXPECT_EQ(oneweb.gateways.size(), 42);
+  EXPECT_NEAR(estimate_payload_capacities(oneweb).at(0).rate_bps / (16 * 450e6), 1, 0.15);
+  const Network starlink = load_network("starlink");
+  EXPECT_EQ(starlink.get_beam_count(AccessNodeId{}), 48);
+  EXPECT_NEAR(estimate_payload_capacities(starlink).at(0).rate_bps / 96e9, 1, 0.15);
+  const Network iridium = load_network("iridium");
+  EXPECT_EQ(iridium.get_beam_count(AccessNodeId{}), 48);
+  EXPECT_EQ(estimate_payload_capacities(iridium).at(0).satellite_count, 66);
 }
 
 TEST(SurveyTest, DemoSurvivesEverySingleFailure) {

@@ -74,7 +74,7 @@ TEST_P(PlannerClaimsTest, PlansOnlyTheFloorsThatFit) {
   EXPECT_GE(get_floor_rate_bps(0), 200'000'000);
   EXPECT_EQ(get_floor_rate_bps(199), 0);
   for (const auto& [node, stored] : leases) {
-    std::array<int, beams_per_satellite> floors{};
+    std::array<int, default_beam_count> floors{};
     for (const auto& [id, lease] : stored) floors[lease.beam] += lease.floor_units;
     EXPECT_THAT(floors, testing::Each(testing::Le(units_per_beam)));
   }

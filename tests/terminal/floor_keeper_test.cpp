@@ -82,7 +82,7 @@ TEST_F(Floors, FirstMissingMapClaimsOnTheReservedStandby) {
   ASSERT_THAT(claims, ElementsAre(IsClaim(2, minimum)));
   EXPECT_EQ(claims[0].time, get_epoch_start(6) + 20ms);
   EXPECT_EQ(claims[0].row,
-            (Claim{user, {}, minimum, claimed_floor, get_beam_units(demand_bps, channel_cqi)}));
+            (Claim{user, {}, minimum, claimed_floor, get_beam_units(demand_bps, channel_cqi, {})}));
 }
 
 TEST_F(Floors, MapThatIsLateByJitterStartsNoClaim) {

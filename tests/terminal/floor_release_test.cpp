@@ -133,7 +133,7 @@ TEST_F(PendingClaims, MapThatPrecedesTwoClaimsShowsNeither) {
   HostClock clock(context);
   ReviewQueue reviews({0, 1}, context.now);
   const TerminalTable terminals({0, 1}, 1, radio, reviews);
-  const NodeTable nodes(node_count);
+  const NodeTable nodes(network);
   const CongestionMonitor congestion(clock, {});
   const MessageSender sender(context, to_address(TerminalHostId{0}));
   RoomCache room_cache(clock);

@@ -25,7 +25,7 @@ FloorNeed make_need(std::uint32_t unit_count, std::size_t max_part_count = 3) {
 
 BeamOption make_option(int node, int free_units, int own_units = 0,
                        std::span<const RankedUnits> lowest_ranks = {}) {
-  return {to_id<AccessNodeId>(node), 0, default_cqi, own_units, free_units, lowest_ranks};
+  return {to_id<AccessNodeId>(node), 0, default_cqi, {}, own_units, free_units, lowest_ranks};
 }
 
 auto is_part(int node, std::uint16_t unit_count, bool preempts = false) {
@@ -102,7 +102,7 @@ TEST(FloorSearch, FindsValidFreeFloorsWheneverAnyExist) {
     ASSERT_EQ(!parts.empty(), compute_max_rate_bps(options, need.max_part_count) >= need.rate_bps);
     ASSERT_LE(parts.size(), need.max_part_count);
     std::uint32_t rate_bps = 0;
-    for (const auto& [node, floor, preempts, needs_lead] : parts) {
+    for (const auto& [node, floor, preempts, needs_lead, bandwidth] : parts) {
       ASSERT_FALSE(preempts);
       ASSERT_EQ(std::ranges::count(parts, node, &FloorPart::node), 1);
       ASSERT_LE(floor.unit_count, get_usable_units(options[2 * to_index(node) + floor.beam]));

@@ -50,7 +50,7 @@ inline Grant make_grant(UnitRange range = {0, 10}, std::uint8_t renewal_epochs =
 inline Grant make_standby(Cqi cqi = 0) { return {.user = user, .cqi = cqi}; }
 
 inline Floor make_floor(std::uint32_t rate_bps, Cqi cqi = granted_cqi, BeamIndex beam = 0) {
-  return {beam, cqi, get_beam_units(rate_bps, cqi)};
+  return {beam, cqi, get_beam_units(rate_bps, cqi, {})};
 }
 
 inline Grant make_floor_grant(Floor floor, GrantOrigin origin = GrantOrigin::plan,

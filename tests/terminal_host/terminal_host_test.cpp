@@ -79,7 +79,7 @@ class HostTest : public testing::Test {
     if (!network.is_satellite(node)) {
       return get_true_cell_cqi(network.get_cell(node), position, shadowing_db, fade) > 0;
     }
-    for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
+    for (BeamIndex beam = 0; beam < default_beam_count; ++beam) {
       const double sinr_db = reference.get_sinr_db(get_tile(position), node, beam, epoch);
       if (get_true_satellite_cqi(sinr_db, shadowing_db, fade) > 0) return true;
     }

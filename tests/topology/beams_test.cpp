@@ -40,7 +40,7 @@ class BeamsAtAltitude : public testing::TestWithParam<double> {
 
 TEST_P(BeamsAtAltitude, CoverTheFootprintInEqualAreas) {
   const SatelliteFrame frame = get_frame(0);
-  std::array<int, beams_per_satellite> point_counts{};
+  std::array<int, default_beam_count> point_counts{};
   for (const Vec3& point : draw_footprint_points(160'000)) {
     const BeamIndex beam = find_primary_beam(frame, point).beam;
     ASSERT_TRUE(get_covering_beams(frame, point) >> beam & 1);
@@ -53,8 +53,8 @@ TEST_P(BeamsAtAltitude, CoverTheFootprintInEqualAreas) {
 
 TEST_P(BeamsAtAltitude, RespectTheDiameterBound) {
   const SatelliteFrame frame = get_frame(0);
-  const double limit_km = max_beam_diameter_per_footprint_radius * earth_radius_km *
-                          std::acos(frame.cos_footprint_angle);
+  const double limit_km =
+      frame.grid->get_max_diameter() * earth_radius_km * std::acos(frame.cos_footprint_angle);
   const std::vector<Vec3> points = draw_footprint_points(1500);
   for (const Vec3& first : points) {
     const BeamMask beams = get_covering_beams(frame, first);

@@ -1,7 +1,5 @@
 #include "checker/ground_truth/interference.hpp"
 
-#include <numeric>
-
 namespace skylease::checker {
 namespace {
 
@@ -11,18 +9,14 @@ constexpr std::size_t max_cached_emitter_count = 1 << 15;
 constexpr std::size_t max_cached_transmission_count = 1 << 19;
 constexpr std::size_t max_cached_unit_set_count = 1 << 11;
 
-/// Within a block of 64 epochs, an SINR is less than this below the bound from the block's ends,
-/// and two directions are less than this chord closer than their linear interpolations.
+/// Within a block of 64 epochs, an SINR in wide beams is less than this below the bound from its
+/// ends, and two directions are less than this chord closer than their linear interpolations.
 constexpr double sinr_tolerance_db = 0.05;
 constexpr double chord_tolerance = to_radians(0.1);
 
 const Emitter* find_emitter(std::span<const Emitter> sky, AccessNodeId satellite) {
   const auto found = std::ranges::lower_bound(sky, satellite, {}, &Emitter::satellite);
   return found != sky.end() && found->satellite == satellite ? &*found : nullptr;
-}
-
-double sum_powers(const Emitter& emitter, const Couplings& couplings) {
-  return std::transform_reduce(couplings.begin(), couplings.end(), emitter.powers.begin(), 0.0F);
 }
 
 /// Returns the distance from the origin to the line segment between `start` and `end`.
@@ -68,6 +62,7 @@ void Interference::search_block(const Reception& reception, EpochSpan block, Epo
     emitter_count_ = 0;
   }
   const std::uint64_t beam_key = std::uint64_t{to_index(reception.tile)} << 40 |
+                                 std::uint64_t{reception.terminal_type_number} << 24 |
                                  std::uint64_t{to_index(reception.grant.access_node)} << 8 |
                                  reception.grant.beam;
   const auto [entry, inserted] = min_sinrs_db_.try_emplace({block.start + block.end, beam_key});
@@ -96,9 +91,13 @@ float Interference::compute_min_sinr_db(const Reception& reception, EpochSpan bl
   // The errors of linear interpolation are quadratic in the length.
   const double tolerance_scale =
       std::pow(static_cast<double>(block.get_length()) / avoidance_interval_epochs, 2);
-  Couplings couplings = get_couplings(context_.network.frequency_plan, grant.beam);
-  double background = 1;
+  const Couplings couplings =
+      get_couplings(context_.network.frequency_plan, first_own->beams[grant.beam].colour);
+  const TerminalType& type = context_.network.get_terminal_type(reception.terminal_type_number);
+  double background = std::pow(10, -type.receive_gain_db / 10);
+  double tolerance_db = sinr_tolerance_db;
   visit_emitter_pairs(first_sky, last_sky, [&](const Emitter& first, const Emitter& last) {
+    tolerance_db = std::max<double>(tolerance_db, 2 * first.max_overshoot_db);
     if (first.satellite == grant.access_node) return;
     const Vec3 first_offset = first.direction - first_own->direction;
     const Vec3 last_offset = last.direction - last_own->direction;
@@ -106,16 +105,17 @@ float Interference::compute_min_sinr_db(const Reception& reception, EpochSpan bl
         std::sqrt(std::max(dot(first_offset, first_offset), dot(last_offset, last_offset)));
     const double tolerance = tolerance_scale * chord_tolerance;
     background +=
-        std::max(sum_powers(first, couplings), sum_powers(last, couplings)) *
+        std::max(first.sum_powers(couplings), last.sum_powers(couplings)) *
         get_max_receive_gain(std::max(0.0, get_min_length(first_offset, last_offset) - tolerance),
-                             max_chord + tolerance);
+                             max_chord + tolerance, type.diameter_wavelengths);
   });
-  couplings[grant.beam] = 0;
+
   const auto get_sinr = [&](const Emitter& own) {
-    return own.powers[grant.beam] / (background + sum_powers(own, couplings));
+    const double power = own.beams[grant.beam].power;
+    return power / (background + own.sum_powers(couplings) - power);
   };
   return static_cast<float>(10 * std::log10(std::min(get_sinr(*first_own), get_sinr(*last_own))) -
-                            tolerance_scale * sinr_tolerance_db);
+                            tolerance_scale * tolerance_db);
 }
 
 bool Interference::is_jammed(const Reception& reception, Epoch epoch) {
@@ -123,21 +123,23 @@ bool Interference::is_jammed(const Reception& reception, Epoch epoch) {
   const Sky sky = get_sky(reception.tile, epoch);
   const Emitter* own = find_emitter(sky, grant.access_node);
   if (own == nullptr || (own->covering_beams >> grant.beam & 1) == 0) return false;
+  const TerminalType& type = context_.network.get_terminal_type(reception.terminal_type_number);
   const double tolerated_power =
-      own->powers[grant.beam] / std::pow(10, reception.required_sinr_db / 10) -
-      std::pow(10, reception.loss_db / 10);
+      own->beams[grant.beam].power / std::pow(10, reception.required_sinr_db / 10) -
+      std::pow(10, (reception.loss_db - type.receive_gain_db) / 10);
   const int first_unit = grant.units.first_unit;
   const int unit_count = std::min<int>(grant.units.unit_count, units_per_beam - first_unit);
   if (tolerated_power < 0 || unit_count <= 0) return false;
 
-  const Couplings couplings = get_couplings(context_.network.frequency_plan, grant.beam);
+  const Couplings couplings =
+      get_couplings(context_.network.frequency_plan, own->beams[grant.beam].colour);
   std::vector<std::tuple<double, AccessNodeId, BeamIndex>> interferers;
   double remaining_power = 0;
   for (const Emitter& emitter : sky) {
     const double chord = get_length(emitter.direction - own->direction);
-    const double gain = get_max_receive_gain(chord, chord);
-    for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
-      const double power = gain * couplings[beam] * emitter.powers[beam];
+    const double gain = get_max_receive_gain(chord, chord, type.diameter_wavelengths);
+    for (BeamIndex beam = 0; beam < std::ssize(emitter.beams); ++beam) {
+      const double power = gain * couplings[emitter.beams[beam].colour] * emitter.beams[beam].power;
       if (power == 0 || (&emitter == own && beam == grant.beam)) continue;
       interferers.emplace_back(power, emitter.satellite, beam);
       remaining_power += power;
@@ -168,7 +170,7 @@ Interference::Sky Interference::get_sky(TileId tile, Epoch epoch) {
   const Vec3 centre = get_tile_centre(tile);
   context_.ephemeris.visit_frames_above_horizon(
       centre, epoch, [&](AccessNodeId satellite, const SatelliteFrame& frame) {
-        sky.emplace_back(satellite, frame, centre);
+        sky.emplace_back(satellite, context_.network.get_payload(satellite), frame, centre);
       });
   emitter_count_ += sky.size() + 1;
   return sky;

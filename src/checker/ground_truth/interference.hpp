@@ -18,6 +18,7 @@ struct Reception {
   TileId tile{};
   double loss_db = 0;  ///< Shadowing and rain, which weaken all satellites alike.
   double required_sinr_db = 0;
+  std::uint8_t terminal_type_number = 0;
 };
 
 /// Memoizes results for consecutive, neighbouring users. Not thread-safe.
@@ -45,7 +46,7 @@ class Interference {
   const UnitSet& get_granted_units(AccessNodeId satellite, BeamIndex beam, Epoch epoch);
 
   const RunContext& context_;
-  /// By the sum of the block's start and end, and by the tile, satellite and beam.
+  /// By the sum of the block's start and end, and by the tile, terminal type, satellite and beam.
   boost::unordered_flat_map<std::pair<Epoch, std::uint64_t>, float> min_sinrs_db_;
   boost::unordered_flat_map<std::pair<TileId, Epoch>, std::vector<Emitter>> skies_;
   std::size_t emitter_count_ = 0;

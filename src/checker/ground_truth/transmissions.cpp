@@ -22,7 +22,7 @@ void Transmissions::add_host(const RecordFile& file) const {
     const auto units =
         narrow_span(grant.units.first_unit,
                     std::min(grant.units.first_unit + grant.units.unit_count, units_per_beam));
-    if (units.is_empty() || grant.beam >= beams_per_satellite) return;
+    if (units.is_empty() || grant.beam >= max_beams_per_node) return;
     const EpochSpan epochs = epochs_.clip_to({grant.start_epoch, grant.end_epoch});
     for (Epoch epoch = epochs.start; epoch < epochs.end; epoch = get_window(epoch).end) {
       const auto [start, end] = get_window(epoch);

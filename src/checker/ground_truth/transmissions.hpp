@@ -24,7 +24,7 @@ class Transmissions {
       : host_files_(host_files), epochs_(epochs) {}
 
   static PartitionKey get_key(AccessNodeId node, BeamIndex beam, Epoch epoch) {
-    return get_window_key(node, epoch) * beams_per_satellite + beam;
+    return get_window_key(node, epoch) * max_beams_per_node + beam;
   }
   /// Returns the transmissions of one beam in one window.
   std::vector<Transmission> read_rows(PartitionKey key) const;

@@ -17,7 +17,9 @@ UserChannel::UserChannel(const RunContext& context, Visibility& visibility, User
     : context_(context),
       visibility_(visibility),
       path_(visibility.get_path(user, profile)),
-      shadowing_db_(profile.shadowing_db) {}
+      loss_db_(profile.get_lasting_loss_db(context.network)),
+      shadowing_db_(profile.shadowing_db),
+      terminal_type_number_(profile.terminal_type_number) {}
 
 std::vector<AccessNodeId> UserChannel::find_candidates() const {
   std::vector<AccessNodeId> nodes;
@@ -38,7 +40,7 @@ double UserChannel::compute_snr_db(BeamId beam, TileId tile, Epoch epoch) const 
 BeamMask UserChannel::get_covering_beams(AccessNodeId node, Epoch epoch) const {
   BeamMask beams = 0;
   visit_coverage(node, {epoch, epoch + 1}, 0,
-                 [&](BeamIndex beam, EpochSpan, Cqi) { beams |= 1U << beam; });
+                 [&](BeamIndex beam, EpochSpan, Cqi) { beams |= to_beam_mask(beam); });
   return beams;
 }
 
@@ -64,7 +66,7 @@ std::vector<BeamQuality> UserChannel::list_clear_sky_beams(Epoch epoch) const {
 
 std::vector<BeamQuality> UserChannel::list_attenuated_beams(Epoch epoch, double loss_db) const {
   UserChannel attenuated = *this;
-  attenuated.shadowing_db_ += loss_db;
+  attenuated.loss_db_ += loss_db;
   const std::vector<BeamQuality> remaining = attenuated.list_clear_sky_beams(epoch);
   std::vector<BeamQuality> beams = list_clear_sky_beams(epoch);
   for (auto& [beam, cqi] : beams) {
@@ -86,7 +88,7 @@ EpochSet UserChannel::find_jammed_epochs(const GrantRecord& grant, Cqi cqi, cons
                                          bool includes_rain) const {
   EpochSet jammed;
   if (!context_.network.has_interference() || !context_.network.is_satellite(grant.access_node) ||
-      grant.beam >= beams_per_satellite) {
+      grant.beam >= context_.network.get_beam_count(grant.access_node)) {
     return jammed;
   }
   for (const EpochSpan span : epochs) {
@@ -94,7 +96,8 @@ EpochSet UserChannel::find_jammed_epochs(const GrantRecord& grant, Cqi cqi, cons
       if (fade.blocked) continue;
       const double loss_db = shadowing_db_ + (includes_rain ? fade.rain_loss_db : 0);
       visibility_.get_interference().add_jammed_epochs(
-          {grant, tile, loss_db, get_cqi_threshold_db(cqi)}, span.clip_to(segment_epochs), jammed);
+          {grant, tile, loss_db, get_cqi_threshold_db(cqi), terminal_type_number_},
+          span.clip_to(segment_epochs), jammed);
     }
   }
   return jammed;

@@ -25,7 +25,7 @@ struct BeamQuality {
 };
 
 /// The channel of one user over the run. Coverage and CQIs are those that hold under any load: the
-/// planned SINR of the satellites that the tile does not avoid, less the true shadowing and rain.
+/// planned SINR of the satellites that the tile does not avoid, less the true losses.
 class UserChannel {
  public:
   /// Valid until `visibility` is used for another user.
@@ -101,7 +101,7 @@ class UserChannel {
   void visit_beam_coverage(AccessNodeId satellite, const CoveredSpan& span,
                            const PathSegment& segment, Cqi sufficient_cqi, Visitor& visit) const {
     const auto to_cqi = [&](double snr_db) {
-      return get_true_satellite_cqi(snr_db, shadowing_db_, segment.fade);
+      return get_true_satellite_cqi(snr_db, loss_db_, segment.fade);
     };
     if (const Cqi min_cqi = to_cqi(span.min_snr_db); min_cqi >= sufficient_cqi) {
       visit(span.beam, segment.epochs, min_cqi);
@@ -133,14 +133,17 @@ class UserChannel {
       const Vec3& position = path_.get_position(epoch);
       if (!cell.covers_point(position)) continue;
       visit(BeamIndex{0}, EpochSpan{epoch, epoch + step},
-            get_true_cell_cqi(cell, position, shadowing_db_, fade));
+            get_true_cell_cqi(cell, position, loss_db_ - context_.network.get_max_receive_gain_db(),
+                              fade));
     }
   }
 
   const RunContext& context_;
   Visibility& visibility_;
   const VehiclePath& path_;
+  double loss_db_;  ///< See `UserProfile::get_lasting_loss_db`.
   double shadowing_db_;
+  std::uint8_t terminal_type_number_;
 };
 
 }  // namespace skylease::checker

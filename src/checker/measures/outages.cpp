@@ -61,7 +61,7 @@ std::optional<OutageCause> find_physical_cause(const UserTimeline& user, BeamId 
   const VehiclePath& path = user.channel.get_path();
   if (path.get_segment(epoch).fade.blocked) return OutageCause::blockage;
   const BeamMask beams = user.channel.get_covering_beams(beam.node, epoch);
-  if (beam.index < beams_per_satellite && (beams >> beam.index & 1) != 0) {
+  if (beam.index < max_beams_per_node && (beams >> beam.index & 1) != 0) {
     if (!user.channel.get_signal_epochs(beam.node).contains(epoch)) return OutageCause::fade;
     const NodeTraffic* traffic = context.backhaul.find_traffic(beam.node);
     if (traffic && traffic->failed_epochs.contains(epoch)) return OutageCause::gateway_loss;

@@ -91,7 +91,7 @@ double compute_flow_bound_bps(bounds::ChannelSnapshot& channel,
   for (const bounds::UserDemand& user : users) {
     std::optional<AccessNodeId> previous_node;
     for (const bounds::BeamOption& option :
-         channel.find_options(user.position, user.shadowing_db, user.fade)) {
+         channel.find_options(user.position, user.loss_db, user.fade)) {
       if (std::exchange(previous_node, option.node) != option.node)
         demands_bps[option.node] += user.rate_bps;
     }
@@ -110,7 +110,7 @@ double compute_sample_bound_bps(const RunContext& context, DemandSample sample, 
   for (const auto& [user, rate_bps] : sample.rates_bps) {
     const Vec3 position = context.world.get_position(user, sample.epoch);
     users.push_back({position, get_fade(context.active_fades[sample.epoch], position),
-                     context.world.get_user(user).shadowing_db, rate_bps});
+                     context.world.get_user(user).get_lasting_loss_db(context.network), rate_bps});
   }
   const bool has_limits =
       !context.network.payloads.empty() || !context.backhaul.get_leased_rates().empty();
@@ -123,7 +123,7 @@ double compute_sample_bound_bps(const RunContext& context, DemandSample sample, 
   if (is_streamed) return apply_limits(bounds::compute_streamed_traffic_bound_bps(channel, users));
   bounds::AllocationProblem problem;
   for (const bounds::UserDemand& user : users) {
-    problem.add_user(channel.find_options(user.position, user.shadowing_db, user.fade),
+    problem.add_user(channel.find_options(user.position, user.loss_db, user.fade),
                      {0, user.rate_bps});
   }
   const std::optional<double> optimum_bps =

@@ -54,12 +54,14 @@ bool is_protected(const UserTimeline& user) {
 /// Returns the ratio of demand to capacity on `beams` without those of `lost_node`, if each unit
 /// has the price of its rate in `beams` and each user takes its cheapest beam. By duality, no
 /// allocation exists if this exceeds 1. `entries` have no other beams.
-double compute_load_ratio(std::span<const BeamQuality> beams,
+double compute_load_ratio(const Network& network, std::span<const BeamQuality> beams,
                           std::span<const LoadEntry* const> entries,
                           std::optional<AccessNodeId> lost_node) {
   double capacity_bps = 0;
   for (const auto& [beam, cqi] : beams) {
-    if (beam.node != lost_node) capacity_bps += 1.0 * units_per_beam * get_unit_rate_bps(cqi);
+    if (beam.node != lost_node)
+      capacity_bps +=
+          1.0 * units_per_beam * get_unit_rate_bps(cqi, network.get_bandwidth(beam.node));
   }
   double demand_bps = 0;
   for (const LoadEntry* entry : entries) {
@@ -68,7 +70,9 @@ double compute_load_ratio(std::span<const BeamQuality> beams,
     for (const auto& [beam, cqi] : entry->first) {
       if (beam.node == lost_node) continue;
       priced = std::ranges::find(priced, beams.end(), beam, &BeamQuality::beam);
-      const double price = 1.0 * get_unit_rate_bps(priced->cqi) / get_unit_rate_bps(cqi);
+      const Bandwidth bandwidth = network.get_bandwidth(beam.node);
+      const double price =
+          1.0 * get_unit_rate_bps(priced->cqi, bandwidth) / get_unit_rate_bps(cqi, bandwidth);
       lowest_price = std::min(lowest_price.value_or(price), price);
     }
     const Load& load = entry->second;
@@ -77,13 +81,14 @@ double compute_load_ratio(std::span<const BeamQuality> beams,
   return capacity_bps > 0 ? demand_bps / capacity_bps : 0;
 }
 
-std::optional<Violation> find_overload(Epoch epoch, const LoadEntry& reference,
+std::optional<Violation> find_overload(const Network& network, Epoch epoch,
+                                       const LoadEntry& reference,
                                        std::span<const LoadEntry* const> entries,
                                        const Limit& limit) {
   std::set<std::optional<AccessNodeId>> lost_nodes = {std::nullopt};
   for (const BeamQuality& quality : reference.first) lost_nodes.insert(quality.beam.node);
   for (const std::optional<AccessNodeId> lost_node : lost_nodes) {
-    const double ratio = compute_load_ratio(reference.first, entries, lost_node);
+    const double ratio = compute_load_ratio(network, reference.first, entries, lost_node);
     if (ratio <= limit.max_load_ratio) continue;
     return Violation{
         get_epoch_start(epoch), reference.second.last_user, lost_node,
@@ -95,8 +100,8 @@ std::optional<Violation> find_overload(Epoch epoch, const LoadEntry& reference,
   return std::nullopt;
 }
 
-std::vector<Violation> list_overloads(Epoch epoch, const AdmittedLoads::Loads& loads,
-                                      const Limit& limit) {
+std::vector<Violation> list_overloads(const Network& network, Epoch epoch,
+                                      const AdmittedLoads::Loads& loads, const Limit& limit) {
   std::map<BeamId, std::vector<const LoadEntry*>> entries_by_first_beam;
   std::map<BeamId, std::int64_t> rates_bps_by_first_beam;
   for (const LoadEntry& entry : loads) {
@@ -109,7 +114,10 @@ std::vector<Violation> list_overloads(Epoch epoch, const AdmittedLoads::Loads& l
     std::int64_t max_rate_bps = 0;
     for (const BeamQuality& quality : entry.first)
       max_rate_bps += rates_bps_by_first_beam[beams.emplace_back(quality.beam)];
-    const bool fits_any_beam = max_rate_bps <= std::int64_t{units_per_beam} * get_unit_rate_bps(1);
+    const bool fits_any_beam = std::ranges::all_of(beams, [&](BeamId beam) {
+      return max_rate_bps <=
+             std::int64_t{units_per_beam} * get_unit_rate_bps(1, network.get_bandwidth(beam.node));
+    });
     if (fits_any_beam) continue;
     const LoadEntry*& largest = largest_entries[std::move(beams)];
     if (!largest || largest->second.total_bps < entry.second.total_bps) largest = &entry;
@@ -123,7 +131,7 @@ std::vector<Violation> list_overloads(Epoch epoch, const AdmittedLoads::Loads& l
           confined.push_back(entry);
       }
     }
-    if (auto overload = find_overload(epoch, *reference, confined, limit))
+    if (auto overload = find_overload(network, epoch, *reference, confined, limit))
       overloads.push_back(std::move(*overload));
   }
   return overloads;
@@ -160,10 +168,12 @@ void AdmittedLoads::merge_loads(AdmittedLoads&& other) {
   }
 }
 
-void AdmittedLoads::check_capacity(ViolationLog& log) const {
+void AdmittedLoads::check_capacity(const Network& network, ViolationLog& log) const {
   for (const auto& [epoch, sample] : samples_) {
-    std::vector<Violation> overloads = list_overloads(epoch, sample.clear_sky, clear_sky_limit);
-    if (overloads.empty()) overloads = list_overloads(epoch, sample.with_margin, margin_limit);
+    std::vector<Violation> overloads =
+        list_overloads(network, epoch, sample.clear_sky, clear_sky_limit);
+    if (overloads.empty())
+      overloads = list_overloads(network, epoch, sample.with_margin, margin_limit);
     for (Violation& overload : overloads)
       log.add_violation(ViolationKind::overcommit, std::move(overload));
   }

@@ -21,7 +21,7 @@ class AdmittedLoads {
   void add_user(const UserTimeline& user);
   void merge_loads(AdmittedLoads&& other);
   /// Counts one `overcommit` for each sampled epoch and set of beams that has too little capacity.
-  void check_capacity(ViolationLog& log) const;
+  void check_capacity(const Network& network, ViolationLog& log) const;
 
  private:
   struct Sample {

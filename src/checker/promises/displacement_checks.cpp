@@ -159,7 +159,10 @@ bool has_undetected_failure(const UserTimeline& user, const GrantRecord& grant, 
   user.channel.visit_coverage(
       grant.access_node, {epoch, epoch + 1}, max_cqi, [&](BeamIndex beam, EpochSpan, Cqi cqi) {
         has_channel |=
-            beam == grant.beam && get_unit_rate_bps(cqi) * grant.units.unit_count >= grant.rate_bps;
+            beam == grant.beam &&
+            get_unit_rate_bps(cqi, user.context.network.get_bandwidth(grant.access_node)) *
+                    grant.units.unit_count >=
+                grant.rate_bps;
       });
   return has_channel;
 }
@@ -349,7 +352,7 @@ class DisplacementCheck {
     EpochVector<std::int64_t> rates_bps = backhaul_.compute_gateway_rates(node, epochs);
     for (std::int64_t& rate_bps : rates_bps)
       rate_bps = std::min(rate_bps, backhaul_.get_feeder_bps(node));
-    for (BeamIndex index = 0; index < beams_per_satellite; ++index) {
+    for (BeamIndex index = 0; index < context_.network.get_beam_count(node); ++index) {
       for (const HeldUnits& row : load_held_units({node, index}, start)) {
         if (has_precedence(row, displacement.rank, nullptr))
           rates_bps.add_value(row.epochs, -row.get_rate_bps());

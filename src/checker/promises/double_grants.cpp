@@ -28,7 +28,7 @@ class BeamSweep {
     std::int32_t last_end = EpochLimits::min();
     for (const std::int32_t end : ends) last_end = std::max(last_end, end);
     if (last_end <= holding.start_epoch) {
-      std::ranges::fill(ends, holding.end_epoch);
+      std::ranges::fill(ends, holding.get_end_epoch());
       std::ranges::fill(holders, holding);
       return std::nullopt;
     }
@@ -37,8 +37,8 @@ class BeamSweep {
     for (std::size_t unit = 0; unit < unit_count; ++unit) {
       if (ends[unit] > holding.start_epoch && holders[unit].user != holding.user)
         other = holders[unit];
-      if (ends[unit] < holding.end_epoch) {
-        ends[unit] = holding.end_epoch;
+      if (ends[unit] < holding.get_end_epoch()) {
+        ends[unit] = holding.get_end_epoch();
         holders[unit] = holding;
       }
     }
@@ -52,8 +52,8 @@ class BeamSweep {
 };
 
 std::string describe_holding(const Holding& holding) {
-  return fmt::format("units [{}, {}) in epochs [{}, {})", +holding.first_unit, +holding.end_unit,
-                     holding.start_epoch, holding.end_epoch);
+  return fmt::format("units [{}, {}) in epochs [{}, {})", holding.first_unit, holding.end_unit,
+                     holding.start_epoch, holding.get_end_epoch());
 }
 
 }  // namespace
@@ -63,14 +63,17 @@ void add_holdings(std::span<const GrantRecord> grants, UnitHoldings::Writer& wri
     // Units that do not exist are counted as `overcommit`.
     const std::uint32_t end_unit =
         std::min(grant.units.first_unit + grant.units.unit_count, units_per_beam);
-    if (grant.units.first_unit >= end_unit || grant.beam >= beams_per_satellite ||
+    if (grant.units.first_unit >= end_unit || grant.beam >= max_beams_per_node ||
         grant.start_epoch >= grant.end_epoch) {
       continue;
     }
     const std::int32_t start_epoch = narrow_epoch(grant.start_epoch);
-    writer.add_row(get_window_key(grant.access_node, start_epoch),
-                   {grant.user, start_epoch, narrow_epoch(grant.end_epoch), grant.beam,
-                    grant.units.first_unit, end_unit});
+    writer.add_row(
+        get_window_key(grant.access_node, start_epoch),
+        {grant.user, start_epoch,
+         static_cast<std::uint32_t>(std::min(Epoch{narrow_epoch(grant.end_epoch)} - start_epoch,
+                                             Holding::max_epoch_count)),
+         grant.beam, grant.units.first_unit, static_cast<std::uint16_t>(end_unit)});
   }
 }
 
@@ -80,7 +83,7 @@ void check_double_grants(const UnitHoldings& holdings, AccessNodeId node, Violat
     std::vector<Holding> window = holdings.read_rows(key);
     std::ranges::sort(window, {}, [](const Holding& holding) {
       return std::tuple(holding.beam, holding.start_epoch, holding.user, holding.first_unit,
-                        holding.end_unit, holding.end_epoch);
+                        holding.end_unit, holding.get_end_epoch());
     });
     for (const Holding& holding : window) {
       const std::optional<Holding> other = sweeps[holding.beam].add_holding(holding);

@@ -11,14 +11,20 @@ namespace skylease::checker {
 
 /// The units of one grant row, in 16 bytes.
 struct Holding {
+  static constexpr Epoch max_epoch_count = (1 << 26) - 1;  ///< 77 days.
+
+  std::int32_t get_end_epoch() const {
+    return start_epoch + static_cast<std::int32_t>(epoch_count);
+  }
+
   UserId user;
   std::int32_t start_epoch;
-  std::int32_t end_epoch;
-  std::uint32_t beam : 4;
-  std::uint32_t first_unit : 14;
-  std::uint32_t end_unit : 14;
+  std::uint32_t epoch_count : 26;
+  std::uint32_t beam : 6;
+  std::uint16_t first_unit;
+  std::uint16_t end_unit;
 };
-static_assert(beams_per_satellite <= 1 << 4 && units_per_beam < 1 << 14);
+static_assert(max_beams_per_node <= 1 << 6 && sizeof(Holding) == 16);
 
 /// By access node and the window of `start_epoch`.
 using UnitHoldings = SpilledRows<Holding>;

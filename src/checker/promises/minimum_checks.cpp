@@ -203,6 +203,7 @@ class ShortfallCheck {
   void improve_offers(const Wait& wait, BeamId beam, const EpochVector<Cqi>& cqis,
                       EpochVector<Offer>& offers) {
     const EpochSpan epochs = offers.get_epochs();
+    const Bandwidth bandwidth = context_.network.get_bandwidth(beam.node);
     EpochVector<int> lower_rank_counts(epochs);
     visit_lower_ranks(wait, beam, epochs, [&](const NeededUnits& row, EpochSpan overlap) {
       lower_rank_counts.add_value(overlap, row.unit_count);
@@ -212,7 +213,8 @@ class ShortfallCheck {
     for (Epoch epoch = epochs.start; epoch < epochs.end; ++epoch) {
       const int unit_count = spare_counts[epoch] + lower_rank_counts[epoch] -
                              (excludes_announced_units_ ? usage.get_announced_count(epoch) : 0);
-      const std::int64_t rate_bps = std::int64_t{get_unit_rate_bps(cqis[epoch])} * unit_count;
+      const std::int64_t rate_bps =
+          std::int64_t{get_unit_rate_bps(cqis[epoch], bandwidth)} * unit_count;
       if (rate_bps > offers[epoch].rate_bps) {
         offers[epoch] = {rate_bps, beam, cqis[epoch], unit_count, lower_rank_counts[epoch]};
       }
@@ -223,7 +225,7 @@ class ShortfallCheck {
   void limit_offers(const Wait& wait, AccessNodeId node, EpochVector<Offer>& offers) {
     const EpochSpan epochs = offers.get_epochs();
     EpochVector<std::int64_t> needed_bps(epochs);
-    for (BeamIndex index = 0; index < beams_per_satellite; ++index) {
+    for (BeamIndex index = 0; index < context_.network.get_beam_count(node); ++index) {
       visit_lower_ranks(wait, {node, index}, epochs,
                         [&](const NeededUnits& row, EpochSpan overlap) {
                           needed_bps.add_value(overlap, -row.get_rate_bps());
@@ -236,7 +238,8 @@ class ShortfallCheck {
     for (Epoch epoch = epochs.start; epoch < epochs.end; ++epoch) {
       Offer& offer = offers[epoch];
       if (offer.rate_bps == 0) continue;
-      const std::int64_t unit_rate_bps = get_unit_rate_bps(offer.cqi);
+      const std::int64_t unit_rate_bps =
+          get_unit_rate_bps(offer.cqi, context_.network.get_bandwidth(node));
       const auto count_units = [&](std::int64_t limit_bps) {
         return std::max<std::int64_t>(limit_bps - needed_bps[epoch], 0) / unit_rate_bps;
       };

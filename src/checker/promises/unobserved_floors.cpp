@@ -120,7 +120,9 @@ std::vector<HeldUnits> UnobservedFloors::list_floors(BeamId beam, Epoch epoch) {
     Rank rank = gap->rank;
     if (row.is_first_unit) rank.priority = first_unit_priority;
     const std::uint32_t max_units =
-        row.is_first_unit ? 1 : get_required_units(gap->min_rate_bps, row.cqi);
+        row.is_first_unit ? 1
+                          : get_required_units(gap->min_rate_bps, row.cqi,
+                                               context_.network.get_bandwidth(beam.node));
     floors.push_back({{epoch, epoch + 1},
                       rank,
                       beam,

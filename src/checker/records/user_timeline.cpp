@@ -8,9 +8,11 @@ namespace skylease::checker {
 namespace {
 
 /// Returns the lowest CQI at which the units of `grant` carry its rate.
-std::optional<Cqi> find_modulation(const GrantRecord& grant) {
+std::optional<Cqi> find_modulation(const Network& network, const GrantRecord& grant) {
+  const Bandwidth bandwidth = network.get_bandwidth(grant.access_node);
   for (Cqi cqi = 1; cqi <= max_cqi; ++cqi) {
-    if (std::uint64_t{get_unit_rate_bps(cqi)} * grant.units.unit_count >= grant.rate_bps) {
+    if (std::uint64_t{get_unit_rate_bps(cqi, bandwidth)} * grant.units.unit_count >=
+        grant.rate_bps) {
       return cqi;
     }
   }
@@ -57,7 +59,7 @@ EpochSet find_planned_epochs(const UserTimeline& user, const GrantRecord& grant,
 /// although the planned channel supports it, or would be jammed even without rain.
 EpochSet find_interfered_epochs(const UserTimeline& user, const GrantSpan& failure) {
   const GrantRecord& grant = *failure.grant;
-  const std::optional<Cqi> cqi = find_modulation(grant);
+  const std::optional<Cqi> cqi = find_modulation(user.context.network, grant);
   if (!cqi) return {};
   EpochSet epochs = user.channel.find_jammed_epochs(
       grant, *cqi, user.context.operating_epochs[to_index(grant.access_node)] & failure.epochs,
@@ -216,7 +218,7 @@ UserTimeline::UserTimeline(const RunContext& context, Visibility& visibility, Us
 }
 
 EpochSet UserTimeline::get_supported_epochs(const GrantRecord& grant, EpochSpan range) const {
-  const std::optional<Cqi> cqi = find_modulation(grant);
+  const std::optional<Cqi> cqi = find_modulation(context.network, grant);
   if (!cqi) return {};
   const EpochSet planned = find_planned_epochs(*this, grant, *cqi, range);
   return planned - channel.find_jammed_epochs(grant, *cqi, planned, /*includes_rain=*/true);

@@ -111,9 +111,14 @@ void format_row(const PlanRecord& row, CsvBuffer& csv) {
   csv.add_row(row.time, row.access_node, row.region, row.term, row.sequence, get_name(row.result));
 }
 
-void format_row(const FloorRecord& row, CsvBuffer& csv) {
+void format_row(const FloorRecord& row, const Network& network, CsvBuffer& csv) {
+  // Exports also show the rows that the checker rejects.
+  const Bandwidth bandwidth = to_index(row.access_node) < network.get_access_node_count()
+                                  ? network.get_bandwidth(row.access_node)
+                                  : Bandwidth{};
   csv.add_row(row.epoch, row.access_node, row.beam, row.user, row.unit_count,
-              row.unit_count * get_unit_rate_bps(std::min(row.cqi, max_cqi)), row.is_first_unit);
+              row.unit_count * get_unit_rate_bps(std::min(row.cqi, max_cqi), bandwidth),
+              row.is_first_unit);
 }
 
 void format_row(const GatewayLeaseRecord& row, CsvBuffer& csv) {
@@ -181,7 +186,11 @@ void export_files(const ExportJob& job, std::span<const RecordFile* const> files
         if (!job.users.contains(to_index(row.user))) return;
       }
       if (segment && !try_remove_exported_part(*segment, row)) return;
-      format_row(row, csv);
+      if constexpr (std::is_same_v<Record, FloorRecord>) {
+        format_row(row, job.recording.latest.network, csv);
+      } else {
+        format_row(row, csv);
+      }
     });
   });
 }
@@ -265,7 +274,8 @@ void export_access_nodes(const ExportJob& job) {
   for (std::uint32_t index = 0; index < network.get_access_node_count(); ++index) {
     const auto node = to_id<AccessNodeId>(index);
     csv.add_row(node, network.is_satellite(node) ? "satellite" : "cell",
-                network.get_access_node_name(node));
+                network.get_access_node_name(node), network.get_beam_count(node),
+                fmt::to_string(network.get_bandwidth(node).get_mhz()));
   }
   job.write_text(csv.get_text());
 }
@@ -304,7 +314,8 @@ void export_coverage(const ExportJob& job, const RunContext& context) {
                              });
       for (const auto& [key, epochs] : coverage) {
         for (const auto [start, end] : to_times(epochs)) {
-          csv.add_row(user, node, key.first, start, end, get_unit_rate_bps(key.second));
+          csv.add_row(user, node, key.first, start, end,
+                      get_unit_rate_bps(key.second, context.network.get_bandwidth(node)));
         }
       }
     }
@@ -405,7 +416,7 @@ struct Table {
 
 constexpr Table tables[] = {
     {"users", "user,population,kind,vehicle,lat_deg,lon_deg,min_rate_bps,name", export_users},
-    {"access_nodes", "access_node,kind,name", export_access_nodes},
+    {"access_nodes", "access_node,kind,name,beam_count,bandwidth_mhz", export_access_nodes},
     {"admissions",
      "time_ms,user,sequence,event,min_rate_bps,reason,priority,admission_epoch,max_rate_bps,weight,"
      "max_links,change_refusal",

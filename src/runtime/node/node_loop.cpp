@@ -322,7 +322,7 @@ void NodeLoop::handle_query(Node& node, const wire::NodeQuery& query, std::uint6
 wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query) const {
   wire::NodeAnswer answer;
   if (const auto* const inspector = dynamic_cast<const BeamInspector*>(&node)) {
-    for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
+    for (BeamIndex beam = 0; beam < inspector->get_beam_count(); ++beam) {
       answer.add_occupied_units(inspector->get_occupied_unit_count(beam));
     }
     if (query.load()) {

@@ -1,0 +1,64 @@
+#include "fault_search/payload_generator.hpp"
+
+#include "core/resources.hpp"
+#include "fault_search/backhaul_generator.hpp"
+#include "fault_search/scenario_writer.hpp"
+
+namespace skylease::fault_search {
+namespace {
+
+constexpr std::uint64_t random_stream = 61;
+
+class PayloadGenerator : ScenarioWriter {
+ public:
+  explicit PayloadGenerator(std::uint64_t seed) : ScenarioWriter(Random(seed, random_stream)) {}
+
+  std::string extend_scenario(const std::string& toml, std::uint64_t seed) {
+    if (random_.draw_bernoulli(0.5)) {
+      text_ = add_backhaul_limits(toml, seed);
+    } else {
+      text_ = toml;
+      add_to_entries("[[shells]]\n", [&] { add_string("payload", draw_choice({"a", "b"})); });
+      insert_before_shells("[[payloads]]\nname = \"a\"\n\n[[payloads]]\nname = \"b\"\n\n");
+    }
+    add_to_entries("[[payloads]]\n", [&] { add_radio_keys(); });
+    if (random_.draw_bernoulli(0.3)) return text_;
+    add_to_entries("[[populations]]\n", [&] {
+      if (random_.draw_bernoulli(0.7)) add_string("terminal_type", draw_choice({"s", "t"}));
+    });
+    std::string sections = std::exchange(text_, {});
+    for (const std::string_view name : {"s", "t"}) add_terminal_type(name);
+    insert_before_shells(std::exchange(text_, std::move(sections)));
+    return text_;
+  }
+
+ private:
+  /// Minimizing removes the lines after a fault, so new sections precede the shells.
+  void insert_before_shells(const std::string& sections) {
+    text_.insert(text_.find("[[shells]]\n"), sections);
+  }
+
+  void add_radio_keys() {
+    const int column_count = draw_choice({1, 1, 2, 3, 4, 6, 8, 16});
+    const int max_row_count = max_beams_per_node / column_count;
+    const int row_count =
+        random_.draw_bernoulli(0.3) ? max_row_count : draw_integer(1, max_row_count);
+    add_line("beam_columns = {}\nbeam_rows = {}", column_count, row_count);
+    if (random_.draw_bernoulli(0.8)) add_line("bandwidth_mhz = {:.1f}", draw_log_uniform(10, 800));
+    if (random_.draw_bernoulli(0.7)) add_uniform("zenith_snr_db", 10, 30);
+  }
+
+  void add_terminal_type(std::string_view name) {
+    add_line("[[terminal_types]]\nname = \"{}\"", name);
+    add_uniform("receive_gain_db", -10, 8);
+    add_line("diameter_wavelengths = {:.1f}\n", draw_log_uniform(10, 100));
+  }
+};
+
+}  // namespace
+
+std::string add_random_payloads(const std::string& toml, std::uint64_t seed) {
+  return PayloadGenerator(seed).extend_scenario(toml, seed);
+}
+
+}  // namespace skylease::fault_search

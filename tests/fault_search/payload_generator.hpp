@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace skylease::fault_search {
+
+/// Gives the shells of the scenario `toml` two payloads with random beam grids, bandwidths and
+/// powers, its populations terminal types, and half of the seeds the limits of
+/// `add_backhaul_limits`. Its draws are independent of all others.
+std::string add_random_payloads(const std::string& toml, std::uint64_t seed);
+
+}  // namespace skylease::fault_search
