@@ -21,8 +21,8 @@
  *   down_hosts: string[], has_registry_leader: ?boolean,
  *   has_complete_counts: boolean, gateway_loads: GatewayLoad[],
  *   network_version: string, is_partial: boolean, regions: RegionStatus[]}} Status
- * @typedef {{state: string, link_count: number, max_beam_load: number, position: ?Position,
- *   next_position: ?Position}} AccessNode
+ * @typedef {{state: string, is_isolated: boolean, link_count: number, max_beam_load: number,
+ *   position: ?Position, next_position: ?Position}} AccessNode
  * @typedef {{time_s: number, next_time_s: number, access_nodes: AccessNode[]}} AccessNodeList
  * @typedef {{end_s: number, min_rate_user_epochs: number, unserved_user_epochs: number,
  *   complete: boolean, restore_counts: number[]}} Second
@@ -36,7 +36,14 @@
  *   min_rate_bps: number, demand_bps: number, lat_deg: number, lon_deg: number,
  *   priority: number, weight: number, max_rate_bps: number, change_pending: boolean,
  *   bottleneck: ?{kind: string, node: ?string, time_s: number},
- *   change_refusal: ?string, name: ?string, fleet: ?string, links: Link[]}} TerminalState
+ *   change_refusal: ?string, name: ?string, fleet: ?string, links: Link[], user: number,
+ *   is_stale: boolean, is_host_silent: boolean}} TerminalState
+ * @typedef {{start: string, duration_s: number, cause: string}} Outage
+ * @typedef {{availability: ?number, outage_s: number, unknown_s: number, downlink_bytes: number,
+ *   uplink_bytes: number, outages: Outage[]}} TerminalUsage
+ * @typedef {{access: string, fleet: ?string, time: string, has_verdict: boolean}} Session
+ * @typedef {{result: string, directory: string, invalid_reasons: string[],
+ *   violations: Record<string, number>, min_rate_availability: ?number}} Verdict
  * @typedef {{position: Position, region: number, problem: string, reason: ?string,
  *   user_count: number, example_user: number}} TileProblem
  */
@@ -115,20 +122,28 @@ export class Api {
   }
 }
 
+let isPollingSuspended = false;
+
+/** @param {boolean} isSuspended */
+export function suspendPolling(isSuspended) {
+  isPollingSuspended = isSuspended;
+}
+
 /** @param {unknown} error */
 export function describeError(error) {
   return error instanceof Error ? error.message : String(error);
 }
 
 /**
- * Repeats `task` with `pauseMs` between calls, and only while the page is visible.
+ * Repeats `task` with `pauseMs` between calls, while the page is visible and the cluster runs.
  * @param {number} pauseMs @param {() => Promise<void>} task
  * @param {(error: unknown) => void} handleError
  */
 export async function pollWhileVisible(pauseMs, task, handleError) {
   for (;;) {
     await new Promise(requestAnimationFrame);  // A hidden page gets no frames.
-    await task().catch(handleError);
+    if (isPollingSuspended) continue;
+    await task().catch(error => isPollingSuspended || handleError(error));
     await new Promise(resolve => setTimeout(resolve, pauseMs));
   }
 }

@@ -13,6 +13,8 @@ export class ConnectionMonitor {
     this.handleError = handleError;
     /** @type {{pauseMs: number, updatedMs: number, hasLoaded: boolean, error: unknown}[]} */
     this.polls = [];
+    /** Replaces the state of the connection once a `run` has ended. */
+    this.runState = "";
   }
 
   /** @param {number} pauseMs @param {() => Promise<void>} task */
@@ -39,11 +41,12 @@ export class ConnectionMonitor {
   }
 
   showState() {
-    const problem = this.findProblem();
+    document.body.classList.toggle("ended", this.runState !== "");
+    const problem = this.runState ? "" : this.findProblem();
     const hasLoaded = this.polls.every(poll => poll.hasLoaded);
-    setText("connection", problem || (hasLoaded ? "Live" : "Connecting"));
+    setText("connection", this.runState || problem || (hasLoaded ? "Live" : "Connecting"));
     document.body.classList.toggle("outdated", problem !== "");
     const isUnreachable = this.polls.some(poll => poll.error instanceof ConnectionError);
-    setText("connection-help", isUnreachable ? RECONNECTION_HELP : "");
+    setText("connection-help", isUnreachable && problem ? RECONNECTION_HELP : "");
   }
 }

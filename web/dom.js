@@ -35,6 +35,41 @@ export function createRow(cells) {
 }
 
 /**
+ * Replaces the rows of a table. The keyboard focus moves to the button with the same `data-key`,
+ * or else stays at its row index.
+ * @param {string} id @param {HTMLElement[]} rows
+ */
+export function replaceRows(id, rows) {
+  const table = getElement(id);
+  // Replacing a pressed button would discard its click.
+  if (table.matches(":active")) return;
+  if (rows.length === table.children.length &&
+      rows.every((row, index) => row.isEqualNode(table.children[index]))) return;
+  const previousButtons = [...table.querySelectorAll("button")];
+  const focusedIndex = previousButtons.findIndex(button => button === document.activeElement);
+  table.replaceChildren(...rows);
+  if (focusedIndex < 0) return;
+  const buttons = [...table.querySelectorAll("button")];
+  const {key} = previousButtons[focusedIndex].dataset;
+  table.tabIndex = -1;
+  (buttons.find(button => button.dataset.key === key) ||
+    buttons[Math.min(focusedIndex, buttons.length - 1)] || table).focus({preventScroll: true});
+}
+
+/** Makes a reload, as after a change of the network, keep the focus and the text being typed. */
+export function restoreFocusAfterReload() {
+  const {id, value} = JSON.parse(sessionStorage.getItem("focus") || "{}");
+  const element = id && document.getElementById(id);
+  if (element instanceof HTMLInputElement && element.type === "search") element.value = value;
+  if (element) element.focus();
+  addEventListener("pagehide", () => {
+    const focused = document.activeElement;
+    sessionStorage.setItem("focus", JSON.stringify({id: focused && focused.id,
+      value: focused instanceof HTMLInputElement && focused.type === "search" && focused.value}));
+  });
+}
+
+/**
  * Shows the text of `describePoint` beside the pointer, unless it is empty.
  * @param {HTMLElement} element @param {(x: number, y: number) => string} describePoint
  */
@@ -52,6 +87,12 @@ export function addTooltip(element, describePoint) {
 /** @param {number} count */
 export function formatCount(count) {
   return count.toLocaleString("en-US");
+}
+
+/** @param {import("./api.js").Position} position @param {number} digitCount */
+export function formatPosition([latDeg, lonDeg], digitCount) {
+  return `${Math.abs(latDeg).toFixed(digitCount)}°${latDeg < 0 ? "S" : "N"} ` +
+    `${Math.abs(lonDeg).toFixed(digitCount)}°${lonDeg < 0 ? "W" : "E"}`;
 }
 
 /**

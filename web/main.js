@@ -3,19 +3,24 @@ import {loadLand} from "./base_map.js";
 import {BeamPanel} from "./beam_panel.js";
 import {ClusterClock} from "./clock.js";
 import {ConnectionMonitor} from "./connection.js";
-import {formatCount, getElement, getTypedElement, setText} from "./dom.js";
+import {CustomerPanel} from "./customer_panel.js";
+import {
+  formatCount, getElement, getTypedElement, restoreFocusAfterReload, setText,
+} from "./dom.js";
 import {addFaultControls, showFaults} from "./fault_panel.js";
 import {MapPanel} from "./map_panel.js";
 import {drawAvailability, drawRestores} from "./service_plots.js";
 import {showHealth, showRegions, showSummary} from "./status_panels.js";
 import {showWorstTiles} from "./tiles_panel.js";
 import {UserPanel} from "./user_panel.js";
+import {followRun} from "./verdict.js";
 
 /** @typedef {import("./api.js").Network} Network */
 
 const STATUS_PAUSE_MS = 1000;
 const ACCESS_NODE_PAUSE_MS = 2000;
 const WORST_TILES_PAUSE_MS = 2000;
+const CONNECTION_PAUSE_MS = 250;
 const TOKEN_PREFIX = "#token=";
 const WRONG_TOKEN_TEXT = "The token is wrong. Without --token-file, each start makes a new one.";
 
@@ -43,6 +48,7 @@ class Dashboard {
     this.beam = new BeamPanel(api, network, user => this.user.selectUser(user));
     this.user = new UserPanel(api, network, this.clock, this.beam);
     this.map = new MapPanel(network, land, node => this.beam.selectBeam(node));
+    this.customers = new CustomerPanel(api, user => this.user.followUser(user));
     document.title = `${network.scenario} · Skylease`;
     addFaultControls(api, network);
   }
@@ -117,14 +123,44 @@ class Dashboard {
   }
 }
 
+/**
+ * A fleet's token reads nothing but its customers.
+ * @param {Api} api @param {string} fleet
+ */
+function showFleet(api, fleet) {
+  const connection = new ConnectionMonitor(error => {
+    if (error instanceof AuthenticationError) location.reload();
+  });
+  connection.startPolling(STATUS_PAUSE_MS, async () => {
+    const {time} = await api.getJson("session");
+    setText("clock", `${time.slice(0, 10)} ${time.slice(11, 19)} UTC`);
+  });
+  setInterval(() => connection.showState(), CONNECTION_PAUSE_MS);
+  setText("scenario", `Fleet ${fleet}`);
+  document.title = `${fleet} · Skylease`;
+  return new CustomerPanel(api, () => {});
+}
+
+/** @param {Api} api @param {boolean} hasVerdict */
+async function showCluster(api, hasVerdict) {
+  const [network, land] = await Promise.all([api.getJson("network"), loadLand()]);
+  getElement("dashboard").hidden = false;
+  const dashboard = new Dashboard(api, network, land);
+  dashboard.startUpdates();
+  if (hasVerdict) followRun(api, dashboard.connection);
+}
+
 /** @param {string} token */
 async function connectDashboard(token) {
   try {
     const api = new Api(token);
-    const [network, land] = await Promise.all([api.getJson("network"), loadLand()]);
+    /** @type {import("./api.js").Session} */
+    const session = await api.getJson("session");
+    if (session.fleet === null) await showCluster(api, session.has_verdict);
+    else showFleet(api, session.fleet);
     sessionStorage.setItem("token", token);
-    getElement("dashboard").hidden = false;
-    new Dashboard(api, network, land).startUpdates();
+    getElement("support").hidden = false;
+    restoreFocusAfterReload();
   } catch (error) {
     showLogin(error instanceof AuthenticationError ? WRONG_TOKEN_TEXT : describeError(error));
   }

@@ -28,6 +28,14 @@ function drawRing(context, [x, y]) {
   Object.assign(context, {strokeStyle: COLORS.bad, lineWidth: 1.5}).stroke();
 }
 
+/** @param {Context} context @param {number[]} point */
+function drawIsolationMark(context, [x, y]) {
+  context.beginPath();
+  context.arc(x, y, 5, 0, 2 * Math.PI);
+  Object.assign(context, {strokeStyle: COLORS.warning, lineWidth: 2}).stroke();
+  drawLine(context, [[x - 6, y + 6], [x + 6, y - 6]], COLORS.warning, 2);
+}
+
 export class MapPanel {
   /**
    * @param {import("./api.js").Network} network @param {Path2D} land
@@ -97,7 +105,8 @@ export class MapPanel {
     const load = `fullest beam ${Math.round(100 * node.max_beam_load)}%`;
     const details = node.state === "up" ?
       `${formatCount(node.link_count)} links, ${load}` : node.state.replace("_", " ");
-    return `${names[nodeIndex]}\n${details}${this.describePayload(nodeIndex)}`;
+    const isolation = node.is_isolated ? "isolated: reaches no gateway\n" : "";
+    return `${names[nodeIndex]}\n${isolation}${details}${this.describePayload(nodeIndex)}`;
   }
 
   /** @param {{name: string, zone: string}} gateway */
@@ -167,6 +176,8 @@ export class MapPanel {
     const color = isIdle ? `${COLORS.muted}90` : getLoadColor(node.max_beam_load);
     if (node.state === "down") {
       drawCross(context, [x, y]);
+    } else if (node.is_isolated) {
+      drawIsolationMark(context, [x, y]);
     } else if (this.network.access_nodes[index].startsWith("satellite:")) {
       drawDisc(context, [x, y], radius, color);
       if (!isZoomed || isIdle) return;

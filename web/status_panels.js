@@ -20,9 +20,10 @@ function createFigure(label, value, suffix = "", className = "") {
 }
 
 /** @param {string} label @param {number} count @param {number} total */
-function createFraction(label, count, total) {
-  const className = count < total ? "degraded" : "";
-  return createFigure(label, formatCount(count), ` of ${formatCount(total)}`, className);
+function createFraction(label, count, total, isolatedCount = 0) {
+  const className = count < total || isolatedCount > 0 ? "degraded" : "";
+  const isolated = isolatedCount > 0 ? ` · ${formatCount(isolatedCount)} isolated` : "";
+  return createFigure(label, formatCount(count), ` of ${formatCount(total)}${isolated}`, className);
 }
 
 /** @param {import("./api.js").GatewayLoad[]} loads */
@@ -76,6 +77,7 @@ export function showHealth(status, nodes, faults) {
     "registry replicas down": countDownNodes(status, "registry"),
     "API agents down": countDownNodes(status, "api_agent"),
     "access nodes down": nodes.filter(node => node.state === "down").length,
+    "access nodes isolated": nodes.filter(node => node.is_isolated).length,
     "minimums unserved": unservedShare > MAX_HEALTHY_UNSERVED_SHARE ? unservedCount : 0,
     "minimums unknown": unservedShare > MAX_HEALTHY_UNSERVED_SHARE ? unknownCount : 0,
     "regions without a spare voter":
@@ -108,7 +110,8 @@ export function showSummary(status, nodes, seconds) {
       (missingSeconds && "≥ ") + formatAvailability(availability), missingSeconds,
       missingSeconds && "degraded"),
     createFigure("Links", formatCount(nodes.reduce((sum, node) => sum + node.link_count, 0))),
-    createFraction("Access nodes up", upCount, upCount + downCount),
+    createFraction("Access nodes up", upCount, upCount + downCount,
+      nodes.filter(node => node.is_isolated).length),
     createFraction("Gateways up", status.gateway_count - countDownNodes(status, "gateway"),
       status.gateway_count),
     ...createGatewayFigures(status.gateway_loads),

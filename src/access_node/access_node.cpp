@@ -123,6 +123,7 @@ class AccessNode final : public Node, public BeamInspector {
   std::size_t get_link_count() const override {
     return shared_.links.get_placement().get_link_count();
   }
+  bool is_isolated() const override { return !paths_.is_connected(); }
   std::vector<Grant> list_grants(BeamIndex beam) const override {
     if (!shared_.serving) return {};
     return shared_.links.get_placement().list_grants(beam);

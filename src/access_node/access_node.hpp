@@ -17,6 +17,8 @@ class BeamInspector {
 
   virtual int get_beam_count() const = 0;
   virtual std::size_t get_link_count() const = 0;
+  /// Whether the node's probes reach no gateway. A node without work sends none.
+  virtual bool is_isolated() const = 0;
   /// Returns the grants that have units on `beam`.
   virtual std::vector<Grant> list_grants(BeamIndex beam) const = 0;
   /// Returns the number of units that are granted or in quarantine.

@@ -23,8 +23,9 @@ Json describe_access_node(const Network& network, AccessNodeId node, const NodeS
   int max_unit_count = 0;
   if (sample && sample->is_up()) max_unit_count = std::ranges::max(sample->answer.occupied_units());
   Json::object_t description;
-  description.reserve(5);  // Growth would copy the members, and this route builds thousands.
+  description.reserve(6);  // Growth would copy the members, and this route builds thousands.
   description["state"] = !sample ? "not_started" : sample->is_up() ? "up" : "down";
+  description["is_isolated"] = sample && sample->answer.is_isolated();
   description["link_count"] = sample ? sample->answer.link_count() : 0;
   description["max_beam_load"] = static_cast<double>(max_unit_count) / units_per_beam;
   description["position"] = locate_access_node(network, node, now);

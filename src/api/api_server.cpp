@@ -5,6 +5,7 @@
 
 #include "api/http_module.hpp"
 #include "api/routes.hpp"
+#include "api/run_verdict.hpp"
 #include "core/errors.hpp"
 #include "history/file_io.hpp"
 #include "runtime/launcher/progress_printer.hpp"
@@ -42,7 +43,7 @@ HttpLimits reserve_descriptors() {
 struct Service {
   Service(const std::shared_ptr<runtime::ClusterControl>& control, const TokenStore& tokens,
           WorkerPool& terminal_workers, LauncherStatistics& statistics, RouteWorkers& workers,
-          const fs::path& directory, bool is_lasting_host)
+          const fs::path& directory, bool is_lasting_host, RunVerdict* verdict)
       : view(control, statistics), router(tokens, workers) {
     router.add_async_route("GET", "/healthz",
                            [](const RouteRequest&, const HttpResponder& respond) {
@@ -57,6 +58,7 @@ struct Service {
       add_routes(router, view);
     }
     add_fault_routes(router, view, is_lasting_host ? directory : fs::path());
+    add_session_routes(router, view, tokens, verdict);
     add_usage_routes(router, view, directory);
     add_terminal_routes(router, view, terminal_workers);
   }
@@ -76,6 +78,8 @@ class ApiServer {
   /// `is_lasting_host` is true for `up` with `--host`.
   void start_serving(const std::shared_ptr<runtime::ClusterControl>& control, bool is_lasting_host);
   fs::path rotate_token(bool is_read_only, Duration grace_period);
+  /// Call before `start_serving`.
+  RunVerdict& enable_verdict() { return verdict_.emplace(); }
 
  private:
   void handle_request(HttpRequest request, HttpResponder respond);
@@ -93,6 +97,7 @@ class ApiServer {
   std::vector<fs::path> created_paths_;
   std::shared_ptr<runtime::ClusterControl> control_;
   std::optional<LauncherStatistics> statistics_;
+  std::optional<RunVerdict> verdict_;
   std::shared_ptr<Service> service_;  ///< Belongs to the I/O thread.
   RouteWorkers workers_;
   WorkerPool terminal_workers_{terminal_worker_count};
@@ -126,6 +131,7 @@ void ApiServer::enable_tls(const ApiOptions& options) try {
 }
 
 ApiServer::~ApiServer() {
+  if (verdict_) verdict_->finish_run();
   std::error_code ignored;
   for (const fs::path& path : created_paths_) fs::remove(path, ignored);
 }
@@ -147,8 +153,9 @@ fs::path ApiServer::rotate_token(bool is_read_only, Duration grace_period) {
 
 void ApiServer::handle_request(HttpRequest request, HttpResponder respond) {
   if (!service_ || service_->view.is_outdated())
-    service_ = std::make_shared<Service>(control_, tokens_, terminal_workers_, *statistics_,
-                                         workers_, directory_, is_lasting_host_);
+    service_ =
+        std::make_shared<Service>(control_, tokens_, terminal_workers_, *statistics_, workers_,
+                                  directory_, is_lasting_host_, verdict_ ? &*verdict_ : nullptr);
   // A pending request refers to its service, and so keeps it alive.
   const HttpResponder complete_request =
       [this, service = service_, respond = std::move(respond),
@@ -166,7 +173,7 @@ void ApiServer::bind_stream(HttpResponse& response, const std::shared_ptr<Servic
       [this, authorization, stream = std::pair(service, response.read_chunk), has_ended = false](
           const DisconnectWaiter& wait_for_disconnect) mutable -> std::optional<std::string> {
     if (has_ended) return std::nullopt;
-    if (tokens_.find_access(authorization)) return stream.second(wait_for_disconnect);
+    if (tokens_.find_permission(authorization)) return stream.second(wait_for_disconnect);
     has_ended = true;
     return make_error_response(HttpStatus::unauthorized, "the token of this stream has expired")
         .body;
@@ -201,16 +208,23 @@ void check_api_options(const fs::path& output_directory, const ApiOptions& optio
 }
 
 runtime::LaunchResult launch_with_api(const Deployment& deployment, runtime::LaunchOptions launch,
-                                      const ApiOptions& options) {
-  if (options.is_disabled) return runtime::launch_cluster(deployment, launch);
+                                      const ApiOptions& options, const RunChecker& check_run) {
+  if (options.is_disabled) {
+    runtime::LaunchResult result = runtime::launch_cluster(deployment, launch);
+    if (check_run) check_run(result);
+    return result;
+  }
   ApiServer server(launch.output_directory, options);
+  RunVerdict* const verdict = check_run ? &server.enable_verdict() : nullptr;
   launch.rotate_token = std::bind_front(&ApiServer::rotate_token, &server);
   launch.start_handler = [&server, is_lasting_host = launch.state && launch.host,
                           next_handler = launch.start_handler](const auto& control) {
     server.start_serving(control, is_lasting_host);
     if (next_handler) next_handler(control);
   };
-  return runtime::launch_cluster(deployment, launch);
+  runtime::LaunchResult result = runtime::launch_cluster(deployment, launch);
+  if (verdict) verdict->run_check([&] { return check_run(result); });
+  return result;
 }
 
 }  // namespace skylease::api

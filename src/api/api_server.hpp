@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 
 #include "runtime/launcher/launcher.hpp"
@@ -24,11 +25,15 @@ struct ApiOptions {
   bool prints_token = ::isatty(STDERR_FILENO) != 0;
 };
 
+/// Returns the `Verdict` of openapi.yaml.
+using RunChecker = std::function<nlohmann::ordered_json(const runtime::LaunchResult&)>;
+
 /// As `runtime::launch_cluster`, and serves HTTP from time 0 until the cluster stops. Meanwhile
 /// `api.json` in the output directory holds the URL and the paths of the token files. Throws
 /// InputError, before any node starts, for a bad token or TLS file, or a port that cannot be bound.
+/// With `check_run`, it serves until that has returned, and gives its result to waiting clients.
 runtime::LaunchResult launch_with_api(const Deployment& deployment, runtime::LaunchOptions launch,
-                                      const ApiOptions& options);
+                                      const ApiOptions& options, const RunChecker& check_run = {});
 
 /// Throws the InputError with which `launch_with_api` would refuse `options`.
 void check_api_options(const std::filesystem::path& output_directory, const ApiOptions& options);

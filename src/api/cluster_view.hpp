@@ -4,7 +4,9 @@
 
 #include "api/access_node_aggregator.hpp"
 #include "api/cached_value.hpp"
+#include "api/http.hpp"
 #include "api/service_accumulator.hpp"
+#include "api/stream_semaphore.hpp"
 #include "api_agent/api_agent.hpp"
 #include "deployment/deployment.hpp"
 #include "forecast/protection.hpp"
@@ -12,6 +14,7 @@
 
 namespace skylease::api {
 
+inline constexpr std::size_t max_fleet_stream_count = max_stream_count / 2;
 /// Keeps a query and its answer within one message of the control channel.
 inline constexpr int max_terminals_per_query = 250;
 inline constexpr Duration agent_query_timeout = max_agent_answer_delay + 1s;
@@ -45,6 +48,8 @@ class ClusterView {
   const Deployment& get_deployment() const { return snapshot_->deployment; }
   const Network& get_network() const { return get_deployment().network; }
   forecast::ProtectionCache& get_protection() { return protection_; }
+  StreamSemaphore& get_streams() { return streams_; }
+  StreamSemaphore& get_fleet_streams() { return fleet_streams_; }
   bool is_outdated() const { return snapshot_ != control_->get_snapshot(); }
   runtime::ClusterControl& get_control() const { return *control_; }
   double get_time_s() const { return to_seconds(control_->get_time()); }
@@ -104,6 +109,8 @@ class ClusterView {
   /// The result of the last `sample_serving_node`. Only `read_status_samples` uses it.
   std::vector<NodeAddress> serving_nodes_;
   forecast::ProtectionCache protection_{get_network(), {get_deployment().scenario.run.duration}};
+  StreamSemaphore streams_{max_stream_count};
+  StreamSemaphore fleet_streams_{max_fleet_stream_count};
   std::mutex pacing_mutex_;
   std::map<NodeAddress, Time> next_query_times_;
 };

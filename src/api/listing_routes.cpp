@@ -2,11 +2,14 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <future>
 
+#include "api/event_stream.hpp"
 #include "api/query_reader.hpp"
 #include "api/routes.hpp"
 #include "api/terminal_stream.hpp"
 #include "core/errors.hpp"
+#include "customer/snapshots.hpp"
 #include "customer/terminal_states.hpp"
+#include "customer/wire_terms.hpp"
 
 namespace skylease::api {
 namespace {
@@ -48,7 +51,8 @@ std::optional<std::uint32_t> read_page(ClusterView& view, wire::HostQuery query,
   const auto get_host = [&](std::uint32_t user) {
     return view.get_network().get_terminal_host(to_id<UserId>(user));
   };
-  bool is_dense = query.list_terminals().fleet().empty() && query.list_terminals().state().empty();
+  bool is_dense = query.list_terminals().fleet().empty() &&
+                  query.list_terminals().state().empty() && query.list_terminals().search().empty();
   for (const std::uint32_t host_user : view.list_external_host_users()) {
     query.set_user(std::max(query.user(), host_user));
     while (get_host(query.user()) == get_host(host_user)) {
@@ -84,6 +88,9 @@ HttpResponse list_terminals(ClusterView& view, const RouteRequest& request) {
   const QueryReader parameters(request);
   wire::HostAnswer page;
   std::optional<std::uint32_t> next_user;
+  wire::TerminalListing filters;
+  filters.set_fleet(request.select_fleet(parameters.read_string("fleet")));
+  filters.set_search(parameters.read_string("search"));
   const std::string name = parameters.read_string("name");
   const bool is_paged = name.empty();
   if (!is_paged) {
@@ -94,7 +101,7 @@ HttpResponse list_terminals(ClusterView& view, const RouteRequest& request) {
     wire::HostQuery query;
     query.set_user(
         parameters.read_integer("first_user", 0, view.get_network().get_end_user()).value_or(0));
-    query.mutable_list_terminals()->set_fleet(parameters.read_string("fleet"));
+    *query.mutable_list_terminals() = filters;
     query.mutable_list_terminals()->set_state(parameters.read_choice(
         "admission",
         {"inactive", "requesting", "refused", "admitted", "suspended", "released", "changing"}));
@@ -105,6 +112,8 @@ HttpResponse list_terminals(ClusterView& view, const RouteRequest& request) {
   Json terminals = Json::array();
   const Time deadline = view.get_control().get_time() + max_page_duration;
   for (const wire::UserSnapshot& snapshot : page.snapshots()) {
+    // A lookup of a name has no filter, and a host of an earlier release ignores `search`.
+    if (!customer::matches_filters(snapshot, filters)) continue;
     if (is_paged && !terminals.empty() && view.get_control().get_time() >= deadline) {
       next_user = snapshot.user();
       break;
@@ -117,10 +126,16 @@ HttpResponse list_terminals(ClusterView& view, const RouteRequest& request) {
                              {"is_host_silent", page.is_host_silent()}});
 }
 
+struct PollResult {
+  google::protobuf::RepeatedPtrField<wire::UserSnapshot> snapshots;
+  Duration next_poll_delay{};
+};
+
 /// Returns the current state of one user, then every sampled change.
 class UserPoller {
  public:
-  UserPoller(ClusterView& view, const RouteRequest& request) : view_(view) {
+  UserPoller(ClusterView& view, const RouteRequest& request)
+      : view_(view), permission_(request.permission) {
     query_.set_user(request.get_index("user", view.get_network().get_end_user()));
     query_.set_watch_after_us(Time::min().count());
   }
@@ -128,7 +143,11 @@ class UserPoller {
   PollResult operator()() {
     const wire::HostAnswer answer = view_.query_host(query_);
     if (query_.watch_after_us() == Time::min().count())
-      reject_missing_terminal(answer.snapshots(0));
+      reject_missing_terminal(answer.snapshots(0), permission_);
+    for (const wire::UserSnapshot& snapshot : answer.snapshots()) {
+      if (!permission_.can_read_fleet(snapshot.fleet()))
+        throw runtime::UnavailableError("the terminal has left the fleet of the token");
+    }
     if (!answer.snapshots().empty())
       query_.set_watch_after_us(answer.snapshots().rbegin()->time_us());
     return {answer.snapshots(), user_poll_interval};
@@ -136,6 +155,7 @@ class UserPoller {
 
  private:
   ClusterView& view_;
+  Permission permission_;
   wire::HostQuery query_;
 };
 
@@ -143,12 +163,13 @@ class UserPoller {
 /// reads one page from each host. While a host is silent, the registry lists all of its terminals.
 class FleetPoller {
  public:
-  FleetPoller(ClusterView& view, const RouteRequest& request) : view_(view) {
+  FleetPoller(ClusterView& view, const RouteRequest& request)
+      : view_(view), permission_(request.permission) {
     const QueryReader parameters(request);
     wire::HostQuery query;
     wire::TerminalListing& listing = *query.mutable_list_terminals();
     listing.set_max_count(max_terminals_per_query);
-    listing.set_fleet(parameters.read_string("fleet"));
+    listing.set_fleet(request.select_fleet(parameters.read_string("fleet")));
     listing.set_includes_link_changes(parameters.read_choice("links", {"true", "false"}) == "true");
     for (const std::uint32_t host_user : view.list_external_host_users()) {
       query.set_user(host_user);
@@ -160,6 +181,13 @@ class FleetPoller {
     PollResult result{.next_poll_delay = fleet_poll_interval};
     for (Scan& scan : scans_) {
       if (view_.get_control().get_time() >= scan.next_time) read_next_page(scan, result);
+    }
+    // To a fleet's token, a terminal that has left the fleet is deleted.
+    for (wire::UserSnapshot& snapshot : result.snapshots) {
+      if (permission_.can_read_fleet(snapshot.fleet())) continue;
+      snapshot = customer::describe_absent_user(snapshot.user(), Time(snapshot.time_us()));
+      snapshot.set_state(customer::deleted_state);
+      *snapshot.mutable_terms() = customer::to_wire_terms({});
     }
     return result;
   }
@@ -249,28 +277,35 @@ class FleetPoller {
   }
 
   ClusterView& view_;
+  Permission permission_;
   std::vector<Scan> scans_;
 };
 
 template <typename Poller>
-HttpResponse open_stream(ClusterView& view, const std::shared_ptr<StreamSemaphore>& semaphore,
-                         const RouteRequest& request) {
-  const auto stream = std::make_shared<TerminalStream>(view, *semaphore, Poller(view, request));
-  return {.content_type = "application/x-ndjson",
-          .read_chunk = std::bind_front(&TerminalStream::read_chunk, stream)};
+HttpResponse open_stream(ClusterView& view, const RouteRequest& request) {
+  return open_event_stream(
+      view, request.permission, [&view, poll = Poller(view, request)]() mutable {
+        PollResult result = poll();
+        EventBatch batch{.next_poll_delay = result.next_poll_delay};
+        for (wire::UserSnapshot& snapshot : result.snapshots)
+          batch.events.emplace_back(
+              std::bind_front(describe_terminal, std::ref(view), std::move(snapshot)));
+        return batch;
+      });
 }
 
 }  // namespace
 
 void add_listing_routes(Router& router, ClusterView& view) {
-  const auto semaphore = std::make_shared<StreamSemaphore>(max_stream_count);
-  router.add_route("GET", "/v1/terminals", std::bind_front(list_terminals, std::ref(view)),
-                   {.query_parameters = {"name", "fleet", "admission", "first_user", "limit"}});
+  router.add_route(
+      "GET", "/v1/terminals", std::bind_front(list_terminals, std::ref(view)),
+      {.query_parameters = {"name", "fleet", "admission", "search", "first_user", "limit"},
+       .permits_fleet_tokens = true});
   router.add_route("GET", "/v1/terminals/{user}/grants",
-                   std::bind_front(open_stream<UserPoller>, std::ref(view), semaphore));
-  router.add_route("GET", "/v1/events",
-                   std::bind_front(open_stream<FleetPoller>, std::ref(view), semaphore),
-                   {.query_parameters = {"fleet", "links"}});
+                   std::bind_front(open_stream<UserPoller>, std::ref(view)),
+                   {.permits_fleet_tokens = true});
+  router.add_route("GET", "/v1/events", std::bind_front(open_stream<FleetPoller>, std::ref(view)),
+                   {.query_parameters = {"fleet", "links"}, .permits_fleet_tokens = true});
 }
 
 }  // namespace skylease::api

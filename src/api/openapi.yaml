@@ -36,6 +36,7 @@ paths:
   /v1/terminals:
     get:
       operationId: listTerminals
+      x-fleet-token: true
       summary: The terminals that the API has created and not deleted, by ascending user
       parameters:
         - {$ref: "#/components/parameters/Fleet"}
@@ -45,6 +46,10 @@ paths:
           schema:
             type: string
             enum: [inactive, requesting, refused, admitted, suspended, released, changing]
+        - name: search
+          in: query
+          description: A part of the name or the fleet. The case of ASCII letters is ignored
+          schema: {type: string}
         - {name: first_user, in: query, schema: {type: integer, minimum: 0, default: 0}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - {name: name, in: query, description: Excludes the other parameters, schema: {type: string}}
@@ -71,6 +76,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/User"}]
     get:
       operationId: getTerminal
+      x-fleet-token: true
       summary: The admission and links of any user
       responses:
         "200": {$ref: "#/components/responses/Terminal"}
@@ -168,6 +174,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/User"}]
     get:
       operationId: streamGrants
+      x-fleet-token: true
       summary: Stream the grants of any user
       responses:
         "200":
@@ -181,6 +188,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/User"}]
     get:
       operationId: getTerminalUsage
+      x-fleet-token: true
       summary: The service records of a terminal that the API has created, even if it is deleted
       parameters:
         - {$ref: "#/components/parameters/From"}
@@ -199,6 +207,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/FleetName"}]
     get:
       operationId: getFleetUsage
+      x-fleet-token: true
       summary: The service records of all terminals, for the time in which they were in the fleet
       parameters:
         - {$ref: "#/components/parameters/From"}
@@ -211,6 +220,76 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/FleetUsage"}}
             text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/fleets/{fleet}/tokens:
+    parameters: [{$ref: "#/components/parameters/FleetName"}]
+    post:
+      operationId: createFleetToken
+      summary: Issue a token that reads only this fleet
+      description: Every server with this one's read-only token accepts it, until that is replaced.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                lifetime_s: {type: integer, minimum: 1, maximum: 31622400, default: 2592000}
+      responses:
+        "201":
+          description: The token
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token, expiry]
+                properties:
+                  token: {type: string}
+                  expiry: {type: string, format: date-time, description: By the wall clock}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/session:
+    get:
+      operationId: getSession
+      x-fleet-token: true
+      summary: What the caller's token permits, and the cluster's time
+      responses:
+        "200":
+          description: The session
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [access, fleet, time, has_verdict]
+                properties:
+                  access: {type: string, enum: [full, read_only, fleet]}
+                  fleet: {type: string, nullable: true}
+                  time: {type: string, format: date-time}
+                  has_verdict: {type: boolean, description: The token can read /v1/verdict of a `run`}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/verdict:
+    get:
+      operationId: getVerdict
+      summary: The state of a `run`, and at its end the verdict. 409 under `up`
+      description: The server exits once the clients that wait with `after` have the verdict.
+      parameters:
+        - name: after
+          in: query
+          description: Waits for up to 8 s while the run has this state
+          schema: {type: string, enum: [running, checking]}
+      responses:
+        "200":
+          description: The state
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [state, verdict]
+                properties:
+                  state: {type: string, enum: [running, checking, finished]}
+                  verdict: {$ref: "#/components/schemas/Verdict"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/batch/create:
@@ -282,6 +361,7 @@ paths:
   /v1/events:
     get:
       operationId: streamEvents
+      x-fleet-token: true
       summary: Stream the states of a fleet, or of all terminals that the API has created
       parameters:
         - {$ref: "#/components/parameters/Fleet"}
@@ -405,7 +485,9 @@ components:
     token:
       type: http
       scheme: bearer
-      description: With the read-only token, any method but GET fails with status 403.
+      description: >-
+        With the read-only token, any method but GET fails with status 403. A fleet's token permits
+        only the operations with `x-fleet-token`, and the terminals of other fleets do not exist for it.
 
   parameters:
     User: {name: user, in: path, required: true, schema: {type: integer, minimum: 0}}
@@ -670,6 +752,18 @@ components:
               outage_s_by_cause: {type: object, additionalProperties: {type: number}}
               downlink_bytes: {type: integer, format: int64}
               uplink_bytes: {type: integer, format: int64}
+
+    Verdict:
+      description: Null before the end, and if the run ended with an error
+      type: object
+      nullable: true
+      required: [result, directory, invalid_reasons, violations, min_rate_availability]
+      properties:
+        result: {type: string, enum: [pass, fail, invalid, not_checked]}
+        directory: {type: string}
+        invalid_reasons: {type: array, items: {type: string}}
+        violations: {type: object, additionalProperties: {type: integer}}
+        min_rate_availability: {type: number, nullable: true}
 
     WorstTiles:
       type: object
@@ -1001,9 +1095,12 @@ components:
           type: array
           items:
             type: object
-            required: [state, link_count, max_beam_load, position, next_position]
+            required: [state, is_isolated, link_count, max_beam_load, position, next_position]
             properties:
               state: {type: string, enum: [up, down, not_started]}
+              is_isolated:
+                description: The node is up, and its probes reach no gateway. A node without work sends none
+                type: boolean
               link_count: {type: integer}
               max_beam_load: {type: number, minimum: 0, maximum: 1}
               position: {$ref: "#/components/schemas/Position"}

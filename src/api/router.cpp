@@ -62,8 +62,18 @@ std::uint32_t RouteRequest::get_index(const std::string& name, std::uint32_t cou
 
 const std::string& RouteRequest::get_fleet() const {
   const std::string& fleet = path_parameters.at("fleet");
-  if (fleet.empty()) throw HttpError(HttpStatus::not_found, "fleet: expected a name");
-  return fleet;
+  if (fleet.empty() || fleet.size() > max_label_bytes) {
+    throw HttpError(HttpStatus::not_found,
+                    fmt::format("fleet: expected a name of 1 to {} bytes", max_label_bytes));
+  }
+  return select_fleet(fleet);
+}
+
+const std::string& RouteRequest::select_fleet(const std::string& requested) const {
+  if (requested.empty()) return permission.fleet;
+  if (permission.can_read_fleet(requested)) return requested;
+  throw HttpError(HttpStatus::forbidden,
+                  fmt::format("fleet = {}: the token reads only {}", requested, permission.fleet));
 }
 
 HttpResponse make_exception_response() {
@@ -128,16 +138,21 @@ void Router::handle_request(HttpRequest request, const HttpResponder& respond) c
   }
 }
 
-void Router::check_access(const HttpRequest& request) const {
-  const std::optional<Access> access = tokens_.find_access(request.get_header("authorization"));
-  if (!access) {
+Permission Router::check_access(const HttpRequest& request, bool permits_fleet_tokens) const {
+  const auto permission = tokens_.find_permission(request.get_header("authorization"));
+  if (!permission) {
     throw HttpError(HttpStatus::unauthorized,
                     "the header `Authorization: Bearer TOKEN` is missing, repeated or wrong");
   }
-  if (access != Access::full && request.method != "GET") {
+  if (permission->is_fleet() && !permits_fleet_tokens) {
+    throw HttpError(HttpStatus::forbidden, fmt::format("{} {}: not permitted with a fleet's token",
+                                                       request.method, request.path));
+  }
+  if (permission->access != Access::full && request.method != "GET") {
     throw HttpError(HttpStatus::forbidden,
                     fmt::format("method {}: the read-only token permits only GET", request.method));
   }
+  return *permission;
 }
 
 void Router::dispatch_request(HttpRequest request, const HttpResponder& respond) const {
@@ -148,9 +163,11 @@ void Router::dispatch_request(HttpRequest request, const HttpResponder& respond)
       methods.emplace_back(route.method);
       continue;
     }
-    if (route.options.needs_token) check_access(request);
+    Permission permission;
+    if (route.options.needs_token)
+      permission = check_access(request, route.options.permits_fleet_tokens);
     check_request(request, route.options);
-    RouteRequest match{std::move(request)};
+    RouteRequest match{std::move(request), {}, std::move(permission)};
     for (std::size_t index = 0; index < route.patterns.size(); ++index) {
       if (const std::string& pattern = route.patterns[index]; is_parameter(pattern))
         match.path_parameters[pattern.substr(1, pattern.size() - 2)] = match.path_segments[index];
@@ -161,7 +178,7 @@ void Router::dispatch_request(HttpRequest request, const HttpResponder& respond)
     if (std::optional<HttpResponse> asset = find_asset(request.path))
       return respond(std::move(*asset));
   }
-  check_access(request);
+  check_access(request, /*permits_fleet_tokens=*/false);
   if (methods.empty()) {
     throw HttpError(HttpStatus::not_found,
                     fmt::format("no route has the path {}; /v1 lists the routes", request.path));

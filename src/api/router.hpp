@@ -9,14 +9,21 @@
 
 namespace skylease::api {
 
+inline constexpr std::size_t max_label_bytes = 128;
+
 /// An authorized request that matched a route.
 struct RouteRequest : HttpRequest {
   std::map<std::string, std::string> path_parameters;
+  Permission permission;
 
   /// Returns the path parameter `name`. Throws HttpError unless it is an integer below `count`.
   std::uint32_t get_index(const std::string& name, std::uint32_t count) const;
-  /// Returns the path parameter `fleet`. Throws HttpError if it is empty.
+  /// Returns the path parameter `fleet`. Throws HttpError if it is empty, too long, or not
+  /// readable with `permission`.
   const std::string& get_fleet() const;
+  /// Returns the fleet that a listing is limited to: `requested`, or that of the token. Throws
+  /// HttpError if they differ.
+  const std::string& select_fleet(const std::string& requested) const;
 };
 
 /// The optional parts of a request that a route honours. The router refuses any other.
@@ -26,6 +33,8 @@ struct RouteOptions {
   /// Lower-case names of headers that change a request's meaning, such as `if-match`.
   std::vector<std::string_view> headers;
   bool needs_token = true;
+  /// The handler then reveals nothing but what `RouteRequest::permission` can read.
+  bool permits_fleet_tokens = false;
 };
 
 /// One pool for each blocking route, so that a route that waits for a silent node delays no other.
@@ -35,8 +44,8 @@ using RouteWorkers = std::map<std::string, WorkerPool>;
 /// for InputError, 503 for runtime::UnavailableError, and otherwise 500.
 HttpResponse make_exception_response();
 
-/// Serves assets to anybody, and GET routes to callers with any token, and all to those with the
-/// full one.
+/// Serves assets to anybody, GET routes to callers with the read-only token, and all to those with
+/// the full one. A fleet's token gets only the GET routes that permit it.
 class Router {
  public:
   // Both kinds of handler can throw; see `make_exception_response`.
@@ -66,7 +75,7 @@ class Router {
   };
 
   void dispatch_request(HttpRequest request, const HttpResponder& respond) const;
-  void check_access(const HttpRequest& request) const;
+  Permission check_access(const HttpRequest& request, bool permits_fleet_tokens) const;
 
   const TokenStore& tokens_;
   RouteWorkers& workers_;

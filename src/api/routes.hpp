@@ -6,6 +6,8 @@
 
 namespace skylease::api {
 
+class RunVerdict;
+
 // `view` and `workers` must outlive `router`.
 void add_network_routes(Router& router, ClusterView& view);
 void add_status_routes(Router& router, ClusterView& view);
@@ -16,6 +18,9 @@ void add_listing_routes(Router& router, ClusterView& view);
 void add_fault_routes(Router& router, ClusterView& view,
                       const std::filesystem::path& state_directory);
 void add_metrics_routes(Router& router, ClusterView& view);
+/// `verdict` is null for `up`.
+void add_session_routes(Router& router, ClusterView& view, const TokenStore& tokens,
+                        RunVerdict* verdict);
 /// `directory` is the state or output directory.
 void add_usage_routes(Router& router, ClusterView& view, const std::filesystem::path& directory);
 

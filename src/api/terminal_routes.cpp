@@ -16,7 +16,6 @@ constexpr Interval rate_range_bps{0, 4e9};
 /// The lowest positive minimum of a scenario's population.
 constexpr std::int64_t lowest_min_rate_bps = 1000;
 constexpr std::size_t max_batch_size = 1000;
-constexpr std::size_t max_label_bytes = 128;
 
 const NullableKeys creation_nulls{.absent = {"population", "name", "fleet"}};
 /// As in a response, null is no name or fleet.
@@ -263,7 +262,7 @@ struct ChangeRoute {
 HttpResponse get_terminal(ClusterView& view, const RouteRequest& request) {
   const wire::UserSnapshot snapshot =
       view.read_user(to_id<UserId>(request.get_index("user", view.get_network().get_end_user())));
-  reject_missing_terminal(snapshot);
+  reject_missing_terminal(snapshot, request.permission);
   return make_json_response(describe_terminal(view, snapshot));
 }
 
@@ -280,7 +279,8 @@ void add_terminal_routes(Router& router, ClusterView& view, WorkerPool& workers)
         {.headers = {"idempotency-key"}});
   };
   add_change_route("POST", "/v1/terminals", read_single_creation, HttpStatus::created);
-  router.add_route("GET", "/v1/terminals/{user}", std::bind_front(get_terminal, std::ref(view)));
+  router.add_route("GET", "/v1/terminals/{user}", std::bind_front(get_terminal, std::ref(view)),
+                   {.permits_fleet_tokens = true});
 
   const auto add_user_route = [&](const char* method, const std::string& suffix,
                                   const CommandReader& read_commands,

@@ -10,11 +10,6 @@
 namespace skylease::api {
 namespace {
 
-/// Empty lines let both sides detect that the other has stopped.
-constexpr Duration heartbeat_interval = 500ms;
-/// A client's next request can overtake the end of the stream that it has just closed.
-constexpr Duration permit_timeout = 500ms;
-
 Json describe_link(const Network& network, const wire::LinkSnapshot& link) {
   Json ranges = Json::array();
   std::uint64_t unit_count = 0;
@@ -107,72 +102,13 @@ Json describe_terminal(ClusterView& view, const wire::UserSnapshot& snapshot) {
       {"links", std::move(links)}};
 }
 
-void reject_missing_terminal(const wire::UserSnapshot& snapshot) {
-  const bool is_deleted = snapshot.state() == customer::deleted_state;
-  if (!is_deleted && snapshot.state() != customer::absent_state) return;
+void reject_missing_terminal(const wire::UserSnapshot& snapshot, const Permission& permission) {
+  const bool is_readable = permission.can_read_fleet(snapshot.fleet());
+  const bool is_deleted = is_readable && snapshot.state() == customer::deleted_state;
+  if (is_readable && !is_deleted && snapshot.state() != customer::absent_state) return;
   throw HttpError(HttpStatus::not_found,
                   fmt::format("the terminal of user {} {}", snapshot.user(),
                               is_deleted ? "was deleted" : "does not exist"));
-}
-
-bool StreamSemaphore::try_acquire_for(Duration timeout) {
-  std::unique_lock lock(mutex_);
-  if (!released_.wait_for(lock, timeout, [this] { return count_ > 0; })) return false;
-  --count_;
-  return true;
-}
-
-void StreamSemaphore::release() {
-  const std::lock_guard lock(mutex_);
-  ++count_;
-  released_.notify_one();
-}
-
-TerminalStream::TerminalStream(ClusterView& view, StreamSemaphore& semaphore, SnapshotPoller poller)
-    : view_(view), poller_(std::move(poller)) {
-  if (!semaphore.try_acquire_for(permit_timeout)) {
-    throw HttpError(HttpStatus::too_many_requests,
-                    fmt::format("the server already has {} streams", max_stream_count));
-  }
-  permit_.reset(&semaphore);
-  poll_snapshots();
-}
-
-std::optional<std::string> TerminalStream::read_chunk(const DisconnectWaiter& wait_for_disconnect) {
-  if (has_failed_) return std::nullopt;
-  try {
-    return wait_for_lines(wait_for_disconnect);
-  } catch (const std::exception& error) {
-    has_failed_ = true;
-    return make_error_response(HttpStatus::unavailable, error.what()).body;
-  }
-}
-
-void TerminalStream::poll_snapshots() {
-  PollResult result = poller_();
-  if (view_.is_outdated())
-    throw runtime::UnavailableError("the network has changed; open a new stream");
-  next_poll_delay_ = result.next_poll_delay;
-  std::ranges::move(result.snapshots, std::back_inserter(unread_snapshots_));
-}
-
-std::string TerminalStream::wait_for_lines(const DisconnectWaiter& wait_for_disconnect) {
-  const Time heartbeat_time = view_.get_control().get_time() + heartbeat_interval;
-  while (unread_snapshots_.empty()) {
-    if (view_.get_control().get_time() >= heartbeat_time) return "\n";
-    // A stopping server also closes the connection for reading.
-    if (wait_for_disconnect(next_poll_delay_))
-      throw runtime::UnavailableError(
-          "the cluster has stopped or the client has closed the connection");
-    poll_snapshots();
-  }
-  // The first minimum in each tile needs a forecast, so one poll can take many chunks.
-  std::string lines;
-  do {
-    lines += serialize_json(describe_terminal(view_, unread_snapshots_.front()));
-    unread_snapshots_.pop_front();
-  } while (!unread_snapshots_.empty() && view_.get_control().get_time() < heartbeat_time);
-  return lines;
 }
 
 }  // namespace skylease::api

@@ -37,11 +37,11 @@ void Token::write_file(const std::filesystem::path& path) const {
   runtime::store_private_file(path, text_ + "\n");
 }
 
-bool Token::matches_header(std::string_view authorization) const {
+bool matches_bearer_header(std::string_view token, std::string_view authorization) {
   constexpr std::string_view scheme = "Bearer ";
-  return authorization.size() == scheme.size() + text_.size() &&
+  return authorization.size() == scheme.size() + token.size() &&
          boost::istarts_with(authorization, scheme) &&
-         sodium_memcmp(&authorization[scheme.size()], text_.data(), text_.size()) == 0;
+         sodium_memcmp(&authorization[scheme.size()], token.data(), token.size()) == 0;
 }
 
 }  // namespace skylease::api

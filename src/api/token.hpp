@@ -6,6 +6,9 @@
 
 namespace skylease::api {
 
+/// Compares `token` with the value of an Authorization header in constant time.
+bool matches_bearer_header(std::string_view token, std::string_view authorization);
+
 /// The bearer token of the HTTP API.
 class Token {
  public:
@@ -16,8 +19,6 @@ class Token {
 
   /// Replaces `path` with a file of mode 0600.
   void write_file(const std::filesystem::path& path) const;
-  /// Compares the value of an Authorization header in constant time.
-  bool matches_header(std::string_view authorization) const;
   const std::string& get_text() const { return text_; }
 
  private:

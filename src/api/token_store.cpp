@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "api/fleet_token.hpp"
 #include "core/errors.hpp"
 #include "core/identifiers.hpp"
 
@@ -51,11 +52,15 @@ Token TokenStore::get_token(Access access) const {
   return sources_[to_index(access)].entries.back().token;
 }
 
-std::optional<Access> TokenStore::find_access(std::string_view authorization) const {
+std::optional<Permission> TokenStore::find_permission(std::string_view authorization) const {
   const std::scoped_lock lock(mutex_);
   for (const Source& source : sources_) {
     for (const auto& [token, expiry] : source.entries) {
-      if (token.matches_header(authorization) && Clock::now() < expiry) return source.access;
+      if (Clock::now() >= expiry) continue;
+      if (matches_bearer_header(token.get_text(), authorization)) return Permission{source.access};
+      if (source.access != Access::read_only) continue;
+      if (auto fleet = find_token_fleet(token, authorization))
+        return Permission{Access::fleet, std::move(*fleet)};
     }
   }
   return std::nullopt;

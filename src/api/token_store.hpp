@@ -11,7 +11,16 @@
 
 namespace skylease::api {
 
-enum class Access : std::uint8_t { full, read_only };
+enum class Access : std::uint8_t { full, read_only, fleet };
+
+/// What a token permits.
+struct Permission {
+  Access access = Access::fleet;
+  std::string fleet;  ///< With `Access::fleet`: the only one that it can read.
+
+  bool is_fleet() const { return access == Access::fleet; }
+  bool can_read_fleet(std::string_view name) const { return !is_fleet() || name == fleet; }
+};
 
 /// The valid tokens of one server. Thread-safe.
 class TokenStore {
@@ -26,7 +35,7 @@ class TokenStore {
   const std::filesystem::path& get_path(Access access) const;
   Token get_token(Access access) const;
   /// Returns what the value of an Authorization header permits, if anything.
-  std::optional<Access> find_access(std::string_view authorization) const;
+  std::optional<Permission> find_permission(std::string_view authorization) const;
   /// Generates the token or reads its file again. Its predecessors expire within `grace_period`.
   void rotate_token(Access access, Duration grace_period);
 
@@ -48,7 +57,7 @@ class TokenStore {
   Token make_next_token(const Source& source) const;
 
   mutable std::mutex mutex_;
-  std::array<Source, 2> sources_;  ///< By `Access`.
+  std::array<Source, 2> sources_;  ///< By `Access`. The second signs the tokens of fleets.
 };
 
 }  // namespace skylease::api

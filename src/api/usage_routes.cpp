@@ -174,9 +174,10 @@ HttpResponse get_terminal_usage(ClusterView& view, const fs::path& path,
                                 const RouteRequest& request) {
   const auto user = to_id<UserId>(request.get_index("user", view.get_network().get_end_user()));
   const QueryReader parameters(request);
-  const UsageSelection selection = read_selection(view, parameters);
+  UsageSelection selection = read_selection(view, parameters);
+  selection.fleet = request.permission.fleet;
   UsageTable table(parameters, selection);
-  if (!view.get_deployment().world.is_external(user)) {
+  if (!view.get_deployment().world.is_external(user) && !request.permission.is_fleet()) {
     throw HttpError(HttpStatus::conflict,
                     fmt::format("user {} is not an external terminal, and has no service records",
                                 to_index(user)));
@@ -188,7 +189,7 @@ HttpResponse get_terminal_usage(ClusterView& view, const fs::path& path,
   });
   if (!usage.has_records) {
     const wire::UserSnapshot snapshot = view.read_user(user);
-    reject_missing_terminal(snapshot);
+    reject_missing_terminal(snapshot, request.permission);
     usage.name = snapshot.name();
     usage.fleet = snapshot.fleet();
   }
@@ -249,7 +250,8 @@ HttpResponse get_fleet_usage(ClusterView& view, const fs::path& path, const Rout
 
 void add_usage_routes(Router& router, ClusterView& view, const fs::path& directory) {
   const fs::path path = usage::get_store_path(directory);
-  const RouteOptions options{.query_parameters = {"from", "to", "format", "table"}};
+  const RouteOptions options{.query_parameters = {"from", "to", "format", "table"},
+                             .permits_fleet_tokens = true};
   router.add_route("GET", "/v1/terminals/{user}/usage",
                    std::bind_front(get_terminal_usage, std::ref(view), path), options);
   router.add_route("GET", "/v1/fleets/{fleet}/usage",

@@ -37,8 +37,9 @@ CLI::Option* add_host_options(CLI::App& command, runtime::HostOptions& options) 
 
 }  // namespace
 
-runtime::LaunchResult LaunchArguments::launch_cluster(const Deployment& deployment) const {
-  return api::launch_with_api(deployment, options, api);
+runtime::LaunchResult LaunchArguments::launch_cluster(const Deployment& deployment,
+                                                      const api::RunChecker& check_run) const {
+  return api::launch_with_api(deployment, options, api, check_run);
 }
 
 void add_launch_options(CLI::App& command, LaunchArguments& arguments) {

@@ -13,7 +13,8 @@ struct LaunchArguments {
   std::optional<std::uint32_t> customer_host_count;
   runtime::HostOptions host;  ///< Parsing copies it to `options` if `--host` is given.
 
-  runtime::LaunchResult launch_cluster(const Deployment& deployment) const;
+  runtime::LaunchResult launch_cluster(const Deployment& deployment,
+                                       const api::RunChecker& check_run = {}) const;
 };
 
 /// `arguments` must outlive `command`.

@@ -2,12 +2,15 @@
 
 #include <CLI/CLI.hpp>
 #include <memory>
+#include <nlohmann/json.hpp>
 
 #include "checker/check_directories.hpp"
 #include "cli/commands.hpp"
 #include "cli/launch_options.hpp"
 #include "cli/run_defaults.hpp"
 #include "cli/seed_option.hpp"
+#include "history/file_io.hpp"
+#include "history/output_directory.hpp"
 #include "runtime/launcher/progress_printer.hpp"
 #include "runtime/system/output_lock.hpp"
 #include "scenario/customers.hpp"
@@ -52,6 +55,25 @@ ExitStatus report_run(const RunArguments& arguments, const runtime::LaunchResult
   }
 }
 
+/// Returns what the dashboard shows once the run has ended.
+nlohmann::ordered_json describe_verdict(const std::filesystem::path& directory,
+                                        const RunSummary& summary, ExitStatus status) {
+  nlohmann::ordered_json verdict = {{"result", "not_checked"},
+                                    {"directory", std::filesystem::absolute(directory).string()},
+                                    {"invalid_reasons", summary.invalid_reasons},
+                                    {"violations", nlohmann::ordered_json::object()},
+                                    {"min_rate_availability", nullptr}};
+  const std::filesystem::path path = OutputDirectory(directory).get_json_report_path();
+  if (!std::filesystem::exists(path)) return verdict;
+  const auto report = nlohmann::ordered_json::parse(history::read_file(path));
+  verdict["result"] = status == ExitStatus::promises_kept    ? "pass"
+                      : status == ExitStatus::promise_broken ? "fail"
+                                                             : "invalid";
+  for (const char* key : {"invalid_reasons", "violations", "min_rate_availability"})
+    verdict[key] = report.at(key);
+  return verdict;
+}
+
 void reject_terminal_host_faults(const Scenario& scenario) {
   for (const FaultSpec& fault : scenario.faults) {
     if (std::ranges::none_of(fault.target, selects_terminal_hosts)) continue;
@@ -80,7 +102,12 @@ ExitStatus run_scenario(const RunArguments& arguments) {
       runtime::prepare_cluster(deployment, arguments.launch.options);
       return ExitStatus::promises_kept;
     }
-    return report_run(arguments, arguments.launch.launch_cluster(deployment));
+    ExitStatus status = ExitStatus::invalid_run;
+    arguments.launch.launch_cluster(deployment, [&](const runtime::LaunchResult& result) {
+      status = report_run(arguments, result);
+      return describe_verdict(directory, result.summary, status);
+    });
+    return status;
   } catch (const InputError&) {
     // A refused run leaves nothing behind. `remove` has no effect on a directory with entries.
     if (is_new_directory) std::filesystem::remove(directory, ignored);

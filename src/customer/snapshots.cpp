@@ -1,5 +1,7 @@
 #include "customer/snapshots.hpp"
 
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "customer/terminal_states.hpp"
 #include "customer/transitions.hpp"
 #include "customer/wire_terms.hpp"
@@ -66,7 +68,11 @@ void add_live_state(const wire::UserSnapshot& live, wire::UserSnapshot& snapshot
 }
 
 bool matches_filters(const wire::UserSnapshot& snapshot, const wire::TerminalListing& listing) {
+  const auto contains_search = [&](const std::string& label) {
+    return boost::icontains(label, listing.search(), std::locale::classic());
+  };
   return (listing.fleet().empty() || listing.fleet() == snapshot.fleet()) &&
+         (contains_search(snapshot.name()) || contains_search(snapshot.fleet())) &&
          (listing.state().empty() || listing.state() == snapshot.state() ||
           (listing.state() == changing_filter && snapshot.is_changing()));
 }

@@ -75,6 +75,7 @@ def test_every_operation_answers_as_described(cluster, description):
         "createTerminals": {"terminals": [{**POSITION, "admission": {"min_rate_bps": 4 * 10**9}}]},
         "updateTerminals": {"terminals": [{"user": 0, "release": True}]},
         "deleteTerminals": {"terminals": [{"user": 0}]},
+        "createFleetToken": {"lifetime_s": 60},
         "injectFault": {"action": "cut", "target": ["gateway:c"], "duration_s": 0.2},
     }
     terminal = cluster.client.create_terminal(**POSITION)

@@ -196,12 +196,21 @@ class Client:
         return send_batches(self.transport, "delete", ({"user": user} for user in users))
 
     def list_terminals(
-        self, fleet: str | None = None, admission: AdmissionFilter | None = None
+        self,
+        fleet: str | None = None,
+        admission: AdmissionFilter | None = None,
+        *,
+        search: str | None = None,
     ) -> Iterator[TerminalState]:
-        """Yields the terminals that the API has created and not deleted, by ascending user."""
+        """Yields the terminals that the API has created and not deleted, by ascending user.
+
+        `search` is a part of the name or the fleet.
+        """
         first_user: int | None = 0
         while first_user is not None:
-            page = self._read_page(fleet=fleet, admission=admission, first_user=first_user)
+            page = self._read_page(
+                fleet=fleet, admission=admission, search=search, first_user=first_user
+            )
             yield from map(parse_terminal_state, page["terminals"])
             first_user = page["next_user"]
 
@@ -249,6 +258,12 @@ class Client:
         """As `Terminal.get_usage`."""
         path = make_usage_path(get_fleet_path(fleet), first_day, last_day)
         return parse_fleet_usage(self.transport.send_request("GET", path))
+
+    def create_fleet_token(self, fleet: str, lifetime_s: int | None = None) -> str:
+        """Returns a token that reads only `fleet`, by default for 30 days."""
+        body = {} if lifetime_s is None else {"lifetime_s": lifetime_s}
+        path = f"{get_fleet_path(fleet)}/tokens"
+        return str(self.transport.send_request("POST", path, body)["token"])
 
     def export_usage(
         self,

@@ -327,6 +327,7 @@ wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query
     }
     if (query.load()) {
       answer.set_link_count(inspector->get_link_count());
+      answer.set_is_isolated(inspector->is_isolated());
       return answer;
     }
     if (query.has_beam()) {
