@@ -28,10 +28,10 @@ The launcher now packs the closed small files before it completes a segment: 5 f
 
 ## A simulated day
 
-20,000 users in Europe under 8,451 Starlink satellites took 75 s for 600 s on 4 cores, and 23 s to check. A day would take 3 hours; the target is 30 minutes.
+20,000 users in Europe under 8,451 Starlink satellites took 63 s for the first 500 s on 4 cores, and 98 s for 600 s with the check. A day would take 3 hours; the target is 30 minutes.
 Relay meshes were about a tenth of the CPU time there. Nodes of a simulation now share them, for which constellations above 1,500 satellites compute them every 10 s.
 That gain was not measured alone. Two things stand in the way:
 
 - The simulator synchronises its threads every 2 ms of virtual time, the least delay of a hop. A day has 43 million such windows, with about 1 ms of work each,
-  and a quarter of the profile is threads that wait.
+  and about a fifth of the profile is threads that wait.
 - `check` works user by user over the whole run, and caches the frames of only 17 minutes of Starlink. It would have to work in slices of time.
