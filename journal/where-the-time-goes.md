@@ -43,3 +43,11 @@ All other time is sleep until the next timer or message. The hypervisor took 1.1
   is what delays maps, and not the mean.
 - An access node runs its loop 3.7 times and sends 8.9 datagrams per epoch. The profile is flat: the largest function, `WorldRadio::get_best_snr_db`, has 3.8% of the busy samples, and `malloc` 3.0%.
 - No thread is near a whole core, so there is no long tail of work at this size. The nodes need less work each, and minimums need fewer waits in a row.
+
+## The question for more machines
+
+A simulation of the first 20 s of `zanthe-10x-hotspots` with charged work, on one machine, found the first limit: at 28c99c20 the registry admitted only 524,143 of
+1,365,000 minimums in 20 s. It also charged 111 cores. It cannot run in real time, and it has no kernel, no packets of 1,500 bytes and no nodes that share a CPU.
+
+**Do 20 million users keep the promises in real time on 200 cores with an MTU of 1,500? If not, which role or link is saturated first, and in which phase?**
+The smallest cluster that answers this has those 200 cores, as 25 machines, and one more that runs no node and checks the history.

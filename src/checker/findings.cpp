@@ -58,7 +58,8 @@ class RunAnalysis {
 
   Findings take_findings() {
     analyze_hosts();
-    std::exchange(admitted_loads_, {}).check_capacity(context_.network, findings_.violations);
+    std::exchange(admitted_loads_, {})
+        .check_capacity(context_.network, threading_, findings_.violations);
     compare_holdings();
     check_backhaul(context_, findings_.violations);
     granted_terms_.check_terms(control_plane_.terms, findings_.violations);

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "checker/parallel.hpp"
 #include "radio/link_budget.hpp"
 
 namespace skylease::checker {
@@ -81,10 +82,41 @@ double compute_load_ratio(const Network& network, std::span<const BeamQuality> b
   return capacity_bps > 0 ? demand_bps / capacity_bps : 0;
 }
 
+/// Returns true if `compute_load_ratio` is at most 1 for every lost node. It takes one pass instead
+/// of one per node, with each user's highest price and without the node of the highest capacity.
+bool is_far_below_capacity(const Network& network, std::span<const BeamQuality> beams,
+                           std::span<const LoadEntry* const> entries) {
+  const auto get_rate_bps = [&](const BeamQuality& quality) -> double {
+    return get_unit_rate_bps(quality.cqi, network.get_bandwidth(quality.beam.node));
+  };
+  double capacity_bps = 0;
+  double node_capacity_bps = 0;
+  double max_node_capacity_bps = 0;
+  for (std::size_t index = 0; index < beams.size(); ++index) {
+    if (index > 0 && beams[index].beam.node != beams[index - 1].beam.node) node_capacity_bps = 0;
+    const double beam_capacity_bps = units_per_beam * get_rate_bps(beams[index]);
+    capacity_bps += beam_capacity_bps;
+    node_capacity_bps += beam_capacity_bps;
+    max_node_capacity_bps = std::max(max_node_capacity_bps, node_capacity_bps);
+  }
+  double demand_bps = 0;
+  for (const LoadEntry* entry : entries) {
+    double highest_price = 0;
+    auto priced = beams.begin();
+    for (const BeamQuality& quality : entry->first) {
+      priced = std::ranges::find(priced, beams.end(), quality.beam, &BeamQuality::beam);
+      highest_price = std::max(highest_price, get_rate_bps(*priced) / get_rate_bps(quality));
+    }
+    demand_bps += highest_price * entry->second.total_bps;
+  }
+  return demand_bps < capacity_bps - max_node_capacity_bps;
+}
+
 std::optional<Violation> find_overload(const Network& network, Epoch epoch,
                                        const LoadEntry& reference,
                                        std::span<const LoadEntry* const> entries,
                                        const Limit& limit) {
+  if (is_far_below_capacity(network, reference.first, entries)) return std::nullopt;
   std::set<std::optional<AccessNodeId>> lost_nodes = {std::nullopt};
   for (const BeamQuality& quality : reference.first) lost_nodes.insert(quality.beam.node);
   for (const std::optional<AccessNodeId> lost_node : lost_nodes) {
@@ -168,13 +200,20 @@ void AdmittedLoads::merge_loads(AdmittedLoads&& other) {
   }
 }
 
-void AdmittedLoads::check_capacity(const Network& network, ViolationLog& log) const {
-  for (const auto& [epoch, sample] : samples_) {
-    std::vector<Violation> overloads =
-        list_overloads(network, epoch, sample.clear_sky, clear_sky_limit);
-    if (overloads.empty())
-      overloads = list_overloads(network, epoch, sample.with_margin, margin_limit);
-    for (Violation& overload : overloads)
+void AdmittedLoads::check_capacity(const Network& network, Threading threading,
+                                   ViolationLog& log) const {
+  std::vector<std::vector<Violation>> clear_sky(samples_.size());
+  std::vector<std::vector<Violation>> with_margin(samples_.size());
+  run_batches(2 * samples_.size(), 1, threading, [&](std::size_t task, std::size_t) {
+    const auto& [epoch, sample] = *std::next(samples_.begin(), std::ptrdiff_t(task / 2));
+    if (task % 2 == 0) {
+      clear_sky[task / 2] = list_overloads(network, epoch, sample.clear_sky, clear_sky_limit);
+    } else {
+      with_margin[task / 2] = list_overloads(network, epoch, sample.with_margin, margin_limit);
+    }
+  });
+  for (std::size_t index = 0; index < samples_.size(); ++index) {
+    for (Violation& overload : clear_sky[index].empty() ? with_margin[index] : clear_sky[index])
       log.add_violation(ViolationKind::overcommit, std::move(overload));
   }
 }

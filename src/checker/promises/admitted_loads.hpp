@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "checker/checker.hpp"
 #include "checker/promises/violations.hpp"
 #include "checker/records/user_timeline.hpp"
 
@@ -21,7 +22,7 @@ class AdmittedLoads {
   void add_user(const UserTimeline& user);
   void merge_loads(AdmittedLoads&& other);
   /// Counts one `overcommit` for each sampled epoch and set of beams that has too little capacity.
-  void check_capacity(const Network& network, ViolationLog& log) const;
+  void check_capacity(const Network& network, Threading threading, ViolationLog& log) const;
 
  private:
   struct Sample {
