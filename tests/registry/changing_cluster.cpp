@@ -3,8 +3,9 @@
 #include <fmt/format.h>
 
 #include "api_agent/api_agent.hpp"
+#include "controller/controller.hpp"
 #include "deployment/nodes.hpp"
-#include "runtime/node/replica_control.hpp"
+#include "registry/registry_node.hpp"
 #include "runtime/service/stored_parts.hpp"
 #include "scenario/customers.hpp"
 
@@ -162,8 +163,12 @@ void ChangingCluster::call_registry(std::size_t index, const wire::Specification
 wire::LayoutAnswer ChangingCluster::query_replica(NodeAddress replica,
                                                   const wire::LayoutQuery& query) {
   wire::LayoutAnswer answer;
-  if (Node* const node = find_node(replica))
-    call_node(replica, [&] { answer = runtime::query_layout(*node, query); });
+  Node* const node = find_node(replica);
+  if (!node) return answer;
+  call_node(replica, [&] {
+    auto* const registry = dynamic_cast<registry::RegistryNode*>(node);
+    answer = registry ? registry->answer_layout_query(query) : answer_layout_query(*node, query);
+  });
   return answer;
 }
 

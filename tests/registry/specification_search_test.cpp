@@ -9,7 +9,6 @@
 #include "registry/changing_cluster.hpp"
 #include "registry/registry_node.hpp"
 #include "registry/search_seeds.hpp"
-#include "runtime/node/replica_control.hpp"
 #include "specification/layout_policy.hpp"
 
 namespace skylease {
@@ -271,7 +270,8 @@ class SpecificationSearchTest : public testing::TestWithParam<int> {
     cluster.run_step();
     for (const NodeAddress member : members) {
       cluster.call_node(member, [&] {
-        runtime::raise_term(*cluster.find_node(member), cluster.get_time().count());
+        dynamic_cast<registry::RegistryNode&>(*cluster.find_node(member))
+            .raise_term(cluster.get_time().count());
       });
     }
   }
