@@ -134,7 +134,8 @@ class PlantedRun:
 
     def check_promises(self):
         nodes = [
-            dict(access_node=node, kind="cell" if node == CELL else "satellite", name=node)
+            dict(access_node=node, kind="cell" if node == CELL else "satellite", name=node,
+                 beam_count=1 if node == CELL else 16)
             for node in range(4)
         ]
         users = [dict(user=user) for user in range(3)]
