@@ -4,8 +4,10 @@
 namespace skylease::runtime {
 
 void ClusterDirectory::write_world(const Scenario& scenario) const {
-  write_world_file(serialize_scenario(
-      {.run = scenario.run, .populations = scenario.populations, .fades = scenario.fades}));
+  write_world_file(serialize_scenario({.run = scenario.run,
+                                       .terminal_types = scenario.terminal_types,
+                                       .populations = scenario.populations,
+                                       .fades = scenario.fades}));
 }
 
 World ClusterDirectory::read_world() const {

@@ -209,6 +209,12 @@ std::optional<std::string> find_scenario_edit(const std::filesystem::path& path,
   stored.changes.resize(std::min(stored.changes.size(), loaded.changes.size()));
   while (stored.hosts.size() > loaded.hosts.size() && stored.hosts.back().roles.empty())
     stored.hosts.pop_back();
+  if (stored.revision > 0) {
+    // `apply` appends payloads and terminal types, which the file need not contain.
+    stored.payloads.resize(std::min(stored.payloads.size(), loaded.payloads.size()));
+    stored.terminal_types.resize(
+        std::min(stored.terminal_types.size(), loaded.terminal_types.size()));
+  }
   remove_applied_gateways(stored, loaded);
   remove_applied_nodes(stored.satellites, loaded.satellites);
   remove_applied_nodes(stored.ground_cells, loaded.ground_cells);
