@@ -1,63 +1,48 @@
 #include "bounds/backhaul_bound.hpp"
 
-#include "bounds/linear_program.hpp"
-#include "radio/link_budget.hpp"
-
 namespace skylease::bounds {
 namespace {
 
 /// Beyond this size the simplex method takes more than seconds.
 constexpr std::size_t max_column_count = 60'000;
-/// Rates are in multiples of this one, so that all coefficients are near 1.
-constexpr double scale_bps = get_unit_rate_bps(reference_cqi);
-
-/// A linear program whose traffic passes through feeder links and gateways.
-class BackhaulProgram {
- public:
-  explicit BackhaulProgram(const BackhaulLimits& limits) : limits_(limits) {
-    for (const double capacity_bps : limits.capacities_bps)
-      program.add_row(capacity_bps / scale_bps);
-  }
-
-  /// Returns a column whose value is a rate through `node`.
-  int add_traffic(AccessNodeId node, double max_bps) {
-    const auto [entry, is_new] = node_rows_.try_emplace(node);
-    if (is_new) {
-      const BackhaulLimits::Node limits = limits_.describe_node(node);
-      entry->second = {program.add_row(limits.feeder_bps / scale_bps),
-                       get_pool_row(limits.gateways)};
-    }
-    const int column = program.add_column(1, max_bps / scale_bps);
-    for (const int row : entry->second) program.add_coefficient(row, column, 1);
-    return column;
-  }
-
-  double find_maximum_bps() const {
-    return node_rows_.empty() ? 0 : program.find_maximum().objective * scale_bps;
-  }
-
-  LinearProgram program;
-
- private:
-  /// Nodes with the same gateways share the flows to them.
-  int get_pool_row(const std::vector<GatewayId>& gateways) {
-    const auto [entry, is_new] = pool_rows_.try_emplace(gateways);
-    if (!is_new) return entry->second;
-    entry->second = program.add_row(0);
-    for (const GatewayId gateway : gateways) {
-      const int column = program.add_column(0);
-      program.add_coefficient(entry->second, column, -1);
-      program.add_coefficient(to_index(gateway), column, 1);
-    }
-    return entry->second;
-  }
-
-  const BackhaulLimits& limits_;
-  std::map<AccessNodeId, std::array<int, 2>> node_rows_;  ///< Of its feeder link and its pool.
-  std::map<std::vector<GatewayId>, int> pool_rows_;
-};
+constexpr double scale_bps = BackhaulProgram::scale_bps;
 
 }  // namespace
+
+BackhaulProgram::BackhaulProgram(const BackhaulLimits& limits) : limits_(limits) {
+  for (const double capacity_bps : limits.capacities_bps) program.add_row(capacity_bps / scale_bps);
+}
+
+int BackhaulProgram::add_traffic(AccessNodeId node, double max_bps) {
+  const int column = program.add_column(1, max_bps / scale_bps);
+  add_load(node, column, scale_bps);
+  return column;
+}
+
+void BackhaulProgram::add_load(AccessNodeId node, int column, double rate_bps) {
+  const auto [entry, is_new] = node_rows_.try_emplace(node);
+  if (is_new) {
+    const BackhaulLimits::Node limits = limits_.describe_node(node);
+    entry->second = {program.add_row(limits.feeder_bps / scale_bps), get_pool_row(limits.gateways)};
+  }
+  for (const int row : entry->second) program.add_coefficient(row, column, rate_bps / scale_bps);
+}
+
+double BackhaulProgram::find_maximum_bps() const {
+  return node_rows_.empty() ? 0 : program.find_maximum().objective * scale_bps;
+}
+
+int BackhaulProgram::get_pool_row(const std::vector<GatewayId>& gateways) {
+  const auto [entry, is_new] = pool_rows_.try_emplace(gateways);
+  if (!is_new) return entry->second;
+  entry->second = program.add_row(0);
+  for (const GatewayId gateway : gateways) {
+    const int column = program.add_column(0);
+    program.add_coefficient(entry->second, column, -1);
+    program.add_coefficient(to_index(gateway), column, 1);
+  }
+  return entry->second;
+}
 
 std::optional<double> solve_backhaul_program(const AllocationProblem& problem,
                                              const BackhaulLimits& limits) {

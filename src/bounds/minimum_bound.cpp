@@ -4,10 +4,11 @@
 
 #include <set>
 
+#include "bounds/backhaul_bound.hpp"
 #include "bounds/channel_snapshot.hpp"
-#include "bounds/linear_program.hpp"
 #include "core/tbb_sanitizer_limit.hpp"
 #include "radio/link_budget.hpp"
+#include "topology/backhaul.hpp"
 
 namespace skylease::bounds {
 namespace {
@@ -28,20 +29,46 @@ struct Link {
   std::size_t class_index = 0;
   BeamOption option;
   double units_per_user = 0;
+
+  double get_rate_bps() const {
+    return units_per_user * get_unit_rate_bps(option.cqi, option.bandwidth);
+  }
 };
-using Links = std::vector<Link>;
+
+/// What can serve the classes at one instant.
+struct Links {
+  std::vector<Link> rows;
+  std::optional<BackhaulLimits> backhaul;  ///< Absent if the network has no limit.
+
+  bool empty() const { return rows.empty(); }
+};
 
 enum class Ratio { same, any };
+
+BackhaulLimits make_backhaul_limits(const Network& network, Epoch epoch) {
+  const auto to_limit = [](std::optional<std::uint64_t> rate_bps) {
+    return rate_bps ? static_cast<double>(*rate_bps) : std::numeric_limits<double>::max();
+  };
+  BackhaulLimits limits{[&network, epoch, to_limit](AccessNodeId node) {
+    return BackhaulLimits::Node{to_limit(get_feeder_bps(network, node)),
+                                list_reachable_gateways(network, node, epoch)};
+  }};
+  for (const GatewaySite& gateway : network.gateways)
+    limits.capacities_bps.push_back(to_limit(gateway.capacity_bps));
+  return limits;
+}
 
 Links find_links(const Network& network, std::span<const MinimumClass> classes, Epoch epoch) {
   ChannelSnapshot channel(network, epoch);
   Links links;
+  if (has_backhaul_limits(network)) links.backhaul = make_backhaul_limits(network, epoch);
   for (std::size_t index = 0; index < classes.size(); ++index) {
     const MinimumClass& users = classes[index];
     if (users.weight == 0) continue;
     for (const BeamOption& option : channel.find_options(users.position, users.loss_db, {})) {
-      links.push_back({index, option,
-                       1.0 * get_required_units(users.min_rate_bps, option.cqi, option.bandwidth)});
+      links.rows.push_back(
+          {index, option,
+           1.0 * get_required_units(users.min_rate_bps, option.cqi, option.bandwidth)});
     }
   }
   return links;
@@ -58,14 +85,19 @@ double sum_weights(std::span<const MinimumClass> classes) {
 double count_users_at_any_ratio(const Links& links, std::span<const MinimumClass> classes) {
   boost::unordered_flat_map<std::uint32_t, double> beam_user_counts;
   std::vector<bool> is_covered(classes.size());
+  std::map<AccessNodeId, double> node_demands_bps;
+  const double min_rate_bps = std::ranges::min(links.rows, {}, &Link::get_rate_bps).get_rate_bps();
   double total = 0;
-  for (const Link& link : links) {
+  for (const Link& link : links.rows) {
     double& user_count = beam_user_counts[link.option.get_beam_key()];
     const double gain = std::max(0.0, units_per_beam / link.units_per_user - user_count);
     user_count += gain;
     total += gain;
     is_covered[link.class_index] = true;
+    if (links.backhaul) node_demands_bps[link.option.node] += gain * min_rate_bps;
   }
+  if (links.backhaul)
+    total = compute_backhaul_flow_bps(node_demands_bps, *links.backhaul) / min_rate_bps;
   double covered_weight = 0;
   for (std::size_t index = 0; index < classes.size(); ++index) {
     if (is_covered[index]) covered_weight += classes[index].weight;
@@ -75,11 +107,13 @@ double count_users_at_any_ratio(const Links& links, std::span<const MinimumClass
 
 double count_users_at_same_ratio(const Links& links, std::span<const MinimumClass> classes) {
   const double total_weight = sum_weights(classes);
-  LinearProgram program;
+  const BackhaulLimits limits = links.backhaul.value_or(BackhaulLimits{});
+  BackhaulProgram backhaul(limits);
+  LinearProgram& program = backhaul.program;
   const int total_column = program.add_column(1);
   boost::unordered_flat_map<std::size_t, int> class_rows;
   boost::unordered_flat_map<std::uint32_t, int> beam_rows;
-  for (const Link& link : links) {
+  for (const Link& link : links.rows) {
     const auto [class_row, is_new_class] = class_rows.try_emplace(link.class_index);
     if (is_new_class) {
       class_row->second = program.add_row(0);
@@ -91,6 +125,7 @@ double count_users_at_same_ratio(const Links& links, std::span<const MinimumClas
     const int column = program.add_column(0);
     program.add_coefficient(class_row->second, column, -1);
     program.add_coefficient(beam_row->second, column, link.units_per_user);
+    if (links.backhaul) backhaul.add_load(link.option.node, column, link.get_rate_bps());
   }
   return program.find_maximum().objective;
 }
@@ -127,6 +162,28 @@ std::vector<Links> screen_instants(const Network& network, std::span<const Minim
   return instants;
 }
 
+/// Returns `links` after the loss of each gateway that they can use. As in admission control, a
+/// class needs nothing if that leaves it no access node.
+std::vector<Links> list_gateway_failures(const Links& links) {
+  if (!links.backhaul) return {};
+  std::map<AccessNodeId, std::vector<GatewayId>> gateways_by_node;
+  std::set<GatewayId> gateways;
+  for (const Link& link : links.rows) {
+    const auto [entry, is_new] = gateways_by_node.try_emplace(link.option.node);
+    if (is_new) entry->second = links.backhaul->describe_node(link.option.node).gateways;
+    gateways.insert(entry->second.begin(), entry->second.end());
+  }
+  std::vector<Links> failures;
+  for (const GatewayId gateway : gateways) {
+    Links& failure = failures.emplace_back(links);
+    failure.backhaul->capacities_bps[to_index(gateway)] = 0;
+    std::erase_if(failure.rows, [&](const Link& link) {
+      return gateways_by_node.at(link.option.node) == std::vector{gateway};
+    });
+  }
+  return failures;
+}
+
 double count_users_in_worst_case(const std::vector<Links>& instants,
                                  std::span<const MinimumClass> classes, Ratio ratio) {
   std::vector<std::pair<double, std::size_t>> ranking;
@@ -138,12 +195,14 @@ double count_users_in_worst_case(const std::vector<Links>& instants,
   double worst_count = ranking.front().first;
   for (const auto& [intact_count, index] : ranking) {
     std::set<AccessNodeId> nodes;
-    for (const Link& link : instants[index]) nodes.insert(link.option.node);
+    for (const Link& link : instants[index].rows) nodes.insert(link.option.node);
     for (const AccessNodeId failed_node : nodes) {
       Links links = instants[index];
-      std::erase_if(links, [&](const Link& link) { return link.option.node == failed_node; });
+      std::erase_if(links.rows, [&](const Link& link) { return link.option.node == failed_node; });
       worst_count = std::min(worst_count, count_users(links, classes, ratio));
     }
+    for (const Links& links : list_gateway_failures(instants[index]))
+      worst_count = std::min(worst_count, count_users(links, classes, ratio));
   }
   return worst_count == unconstrained ? 0 : worst_count;
 }

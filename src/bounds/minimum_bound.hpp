@@ -23,9 +23,9 @@ struct MinimumBound {
 };
 
 /// Returns how many minimums fit from time 0 for `horizon`, and at least one orbit, after the loss
-/// of any one access node, by linear programs at the tightest instants of a 2 s grid. As in
-/// admission control, a class needs nothing while no access node covers it. The counts are 0 if
-/// none ever does.
+/// of any one access node or, with backhaul limits, gateway, by linear programs at the tightest
+/// instants of a 2 s grid. As in admission control, a class needs nothing while no access node
+/// covers it. The counts are 0 if none ever does.
 MinimumBound compute_minimum_bound(const Network& network, std::span<const MinimumClass> classes,
                                    Duration horizon = {});
 

@@ -145,5 +145,28 @@ INSTANTIATE_TEST_SUITE_P(SequentialAreas, AdmissionUnderOverload,
                          testing::ValuesIn(draw_overloads({613, 662}, /*is_sequential=*/true)),
                          testing::PrintToStringParamName());
 
+TEST(MinimumBoundTest, FeedersAndAllGatewaysButOneLimitTheOptimum) {
+  Network network = make_test_network({});
+  const std::array classes{bounds::MinimumClass{to_position({20, 0}), user_loss_db, 10'000'000}};
+  const double unlimited_count = bounds::compute_minimum_bound(network, classes).same_ratio_count;
+  ASSERT_GT(unlimited_count, 100);
+  const auto expect_counts = [&](double min_count, double max_count) {
+    const bounds::MinimumBound bound = bounds::compute_minimum_bound(network, classes);
+    for (const double count : {bound.same_ratio_count, bound.any_ratio_count}) {
+      EXPECT_GE(count, min_count);
+      EXPECT_LE(count, max_count);
+    }
+  };
+  for (GatewaySite& gateway : network.gateways) gateway.capacity_bps = 10'000'000;
+  const auto working_count = static_cast<double>(network.gateways.size() - 1);
+  expect_counts(0.99 * working_count, working_count);
+
+  for (GatewaySite& gateway : network.gateways) gateway.capacity_bps.reset();
+  network.payloads.push_back({.name = "narrow", .feeder_bps = 10'000'000});
+  for (Satellite& satellite : network.satellites)
+    satellite.payload_number = network.payloads.size();
+  expect_counts(1, unlimited_count / 10);
+}
+
 }  // namespace
 }  // namespace skylease
