@@ -38,10 +38,11 @@ void BackhaulLimit::end_epoch(Epoch epoch, bool is_awake) {
 }
 
 CapacityDemand BackhaulLimit::get_demand() const {
-  const FloorRates& floors = *links_.get_floors().get_rates();
+  const CapacityDemand& floors = links_.get_floors().get_rates()->get_demand();
   CapacityDemand demand = links_.get_limiter()->get_share_demand();
-  demand.first_unit_bps = floors.get_first_unit_bps();
-  demand.minimum_bps = floors.get_total_bps() - demand.first_unit_bps;
+  demand.first_unit_bps = floors.first_unit_bps;
+  demand.minimum_bps = floors.minimum_bps;
+  demand.priority_bps = floors.priority_bps;
   return demand;
 }
 

@@ -18,11 +18,13 @@ class FloorRates {
   void count_floors(const Rank& rank, Floor held, Floor requested, bool is_guaranteed, int sign);
 
   /// Returns the rate of all floors: held or requested, whichever is more.
-  std::int64_t get_total_bps() const { return total_bps_; }
+  std::int64_t get_total_bps() const { return demand_.get_floor_bps(); }
+  /// Returns the same by precedence.
+  const CapacityDemand& get_demand() const { return demand_; }
+  std::int64_t get_capacity_bps() const { return capacity.compute_rate_bps(demand_); }
   std::int64_t get_held_bps() const { return held_bps_; }
-  std::int64_t get_first_unit_bps() const { return first_unit_bps_; }
   /// Negative while a preemption is pending.
-  std::int64_t get_free_bps() const { return capacity_bps - total_bps_; }
+  std::int64_t get_free_bps() const { return get_capacity_bps() - get_total_bps(); }
   /// True if the secured budget carries the held floors with `floor` in place of `held`. A floor
   /// that only the present budget carries would soon be preempted.
   bool can_keep(FloorKind kind, Floor held, Floor floor) const;
@@ -33,8 +35,7 @@ class FloorRates {
   std::vector<UserId> list_cuts(std::int64_t limit_bps, bool includes_requests) const;
   BackhaulRoom describe_room() const;
 
-  /// What floors can get, though possibly only after leases of other nodes have expired.
-  std::int64_t capacity_bps = unlimited_bps;
+  FloorCapacity capacity;
   /// See `RateBudget`, like the next.
   std::int64_t expected_bps = unlimited_bps;
   std::int64_t secured_bps = unlimited_bps;
@@ -47,11 +48,14 @@ class FloorRates {
   };
 
   std::int64_t get_floor_bps(Floor floor) const { return get_rate_bps(floor, bandwidth_); }
+  /// Returns what a floor of `rank` can take from the lower priorities of other nodes.
+  std::int64_t get_foreign_bps(const Rank& rank) const;
+  /// `end` is the lowest rank that `room` omits because of a guarantee.
+  void add_foreign_rates(BackhaulRoom& room, const std::optional<Rank>& end) const;
 
   Bandwidth bandwidth_;
   std::map<Rank, Rates> rates_by_rank_;
-  std::int64_t first_unit_bps_ = 0;
-  std::int64_t total_bps_ = 0;
+  CapacityDemand demand_;
   std::int64_t held_bps_ = 0;
 };
 

@@ -73,7 +73,7 @@ class FloorTable {
                                      const RateLimiter* limiter = nullptr);
 
   /// Limits the sum of the rates of all floors. The first call precedes all floors.
-  void set_backhaul(std::int64_t capacity_bps, const RateBudget& budget);
+  void set_backhaul(const FloorCapacity& capacity, const RateBudget& budget);
   /// Ends the floors whose rates requests may take in the map of `epoch`, and returns their users.
   std::vector<UserId> preempt_for_backhaul(Epoch epoch, const Placement& placement);
   /// Ends the lowest held floors until the others fit `rate_bps`, and returns their users.

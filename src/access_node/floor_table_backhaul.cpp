@@ -6,9 +6,9 @@
 
 namespace skylease::access_node {
 
-void FloorTable::set_backhaul(std::int64_t capacity_bps, const RateBudget& budget) {
+void FloorTable::set_backhaul(const FloorCapacity& capacity, const RateBudget& budget) {
   if (!rates_) rates_.emplace(bandwidth_);
-  rates_->capacity_bps = capacity_bps;
+  rates_->capacity = capacity;
   rates_->expected_bps = budget.expected_bps;
   rates_->secured_bps = budget.secured_bps;
 }
@@ -39,7 +39,8 @@ void FloorTable::drop_requests_beyond_backhaul(std::vector<ClaimResult>& notices
     notices.push_back({user, ClaimOutcome::full});
     return true;
   };
-  while (std::ranges::count_if(rates_->list_cuts(rates_->capacity_bps, true), drop_request) > 0) {
+  while (std::ranges::count_if(rates_->list_cuts(rates_->get_capacity_bps(), true), drop_request) >
+         0) {
   }
   if (rates_->get_free_bps() >= 0 || find_backhaul_preemption_epoch()) return;
   for (const UserId user : std::set(requesting_users_)) drop_request(user);
@@ -51,7 +52,7 @@ std::vector<ClaimResult> FloorTable::list_backhaul_preemptions(Epoch epoch,
   if (rates_->get_free_bps() >= 0) return preemptions;
   const std::optional<Epoch> first_epoch = find_backhaul_preemption_epoch();
   if (!first_epoch) return preemptions;
-  for (const UserId user : rates_->list_cuts(rates_->capacity_bps, true)) {
+  for (const UserId user : rates_->list_cuts(rates_->get_capacity_bps(), true)) {
     const Entry entry = get_entry(user);
     if (entry.held.is_empty() || entry.rank.kind == FloorKind::first_unit) continue;
     const Epoch delay_epochs = std::clamp<Epoch>(

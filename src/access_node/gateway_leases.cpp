@@ -108,7 +108,8 @@ RateBudget GatewayLeases::compute_budget(Epoch epoch) {
     budget.expected_bps = std::min(budget.expected_bps, sum_rates(epoch + offset, Basis::expected));
     if (offset == renewal_epochs_) budget.next_bps = budget.expected_bps;
   }
-  budget.secured_bps = std::min(budget.expected_bps, get_floor_capacity());
+  budget.secured_bps =
+      std::min(budget.expected_bps, get_floor_capacity().compute_rate_bps(demand_));
   const Epoch last_offset =
       has_ample_room() ? renewal_epochs_ + budget_notice_epochs : gateway_lease_epochs;
   for (Epoch offset = 0; offset <= last_offset; ++offset)
@@ -130,7 +131,8 @@ bool GatewayLeases::lacks_leases(Epoch epoch) {
   return false;
 }
 
-std::int64_t GatewayLeases::get_floor_capacity() const {
+FloorCapacity GatewayLeases::get_floor_capacity() const {
+  PriorityRates preempting_bps{};
   std::optional<std::int64_t> sum_bps;
   for (const auto& [gateway, contact] : contacts_) {
     if (!contact.is_member() || contact.sequence == 0) continue;
@@ -138,8 +140,11 @@ std::int64_t GatewayLeases::get_floor_capacity() const {
         !contact.rates_bps.empty() && contact.rates_bps.rbegin()->first > epoch_ + renewal_epochs_;
     // A gateway that sets or fails counts while it carries the node's floors.
     sum_bps = sum_bps.value_or(0) + (has_lease ? contact.floor_capacity_bps : 0);
+    for (int index = 0; has_lease && index < max_priority; ++index)
+      preempting_bps[index] =
+          std::min(preempting_bps[index] + contact.preempting_bps[index], feeder_bps_);
   }
-  return std::min(sum_bps.value_or(unlimited_bps), feeder_bps_);
+  return {std::min(sum_bps.value_or(unlimited_bps), feeder_bps_), preempting_bps};
 }
 
 bool GatewayLeases::handle_lease(GatewayId gateway, const wire::CapacityLease& lease) {
@@ -157,6 +162,8 @@ bool GatewayLeases::handle_lease(GatewayId gateway, const wire::CapacityLease& l
       contact.slow_end_round = round_count_ + slow_round_count;
     contact.sequence = lease.sequence();
     contact.floor_capacity_bps = static_cast<std::int64_t>(lease.floor_capacity_bps());
+    contact.preempting_bps =
+        decode_priority_rates(lease.priority_capacities_bps(), contact.floor_capacity_bps);
     contact.level_bps = lease.has_level_bps() ? std::optional(lease.level_bps()) : std::nullopt;
     contact.is_draining = lease.draining();
   }
@@ -361,15 +368,21 @@ void GatewayLeases::add_demands(Epoch epoch, Demands& demands) {
         {site.zone,
          std::min(contact.floor_capacity_bps,
                   static_cast<std::int64_t>(site.capacity_bps.value_or(unlimited_bps))),
-         contact.demand.get_floor_bps(), contact.portion});
+         contact.demand.get_floor_bps(), contact.portion, contact.preempting_bps});
   }
+  add_preempted_capacity(demand_, offers);
   for (auto gateway = gateways.begin();
        const CapacityDemand& part : split_demand(demand_, offers, has_bent_pipes(self_.network))) {
     CapacityDemand& demand = demands[*gateway++];
+    PriorityRates priority_bps;
+    std::ranges::transform(demand.priority_bps, part.priority_bps, priority_bps.begin(),
+                           std::ranges::max);
     demand = {std::max(demand.first_unit_bps, part.first_unit_bps),
               std::max(demand.minimum_bps, part.minimum_bps),
               std::max(demand.standby_bps, part.standby_bps),
-              std::max(demand.elastic_bps, part.elastic_bps), std::max(demand.weight, part.weight)};
+              std::max(demand.elastic_bps, part.elastic_bps),
+              std::max(demand.weight, part.weight),
+              priority_bps};
   }
 }
 
@@ -405,6 +418,8 @@ void GatewayLeases::send_requests(bool is_round) {
     if (is_leaving && round_count_ <= contact.usable_round + gateway_lease_epochs) {
       demand.minimum_bps =
           std::max(demand.minimum_bps, std::min(contact.demand.minimum_bps, demand_.minimum_bps));
+      std::ranges::transform(demand.priority_bps, contact.demand.priority_bps,
+                             demand.priority_bps.begin(), std::ranges::max);
     }
     if (!is_request_due(contact, demand, is_round)) {
       contact.silent_round_count -= is_round && contact.silent_round_count == 1;
@@ -430,6 +445,9 @@ void GatewayLeases::send_request(GatewayId gateway, const Contact& contact, int 
   request.set_standby_bps(contact.demand.standby_bps);
   request.set_elastic_bps(contact.demand.elastic_bps);
   request.set_weight(static_cast<float>(contact.demand.weight));
+  for (const std::int64_t rate_bps : contact.demand.priority_bps) {
+    if (rate_bps > 0) request.add_priority_minimums_bps(rate_bps);
+  }
   const std::string payload = message.SerializeAsString();
   for (int index = 0; index < copy_count; ++index)
     self_.context.send_message({to_address(self_.id), to_address(gateway)}, payload);

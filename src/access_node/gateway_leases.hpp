@@ -34,8 +34,7 @@ class GatewayLeases {
   RateBudget compute_budget(Epoch epoch);
   /// True if no gateway has answered for one of the epochs that the map of `epoch` can renew.
   bool lacks_leases(Epoch epoch);
-  /// Returns the rate that the node's floors can get, once other leases have expired.
-  std::int64_t get_floor_capacity() const;
+  FloorCapacity get_floor_capacity() const;
 
  private:
   struct Contact {
@@ -43,6 +42,7 @@ class GatewayLeases {
     boost::container::flat_map<Epoch, std::int64_t> rates_bps;
     std::uint64_t sequence = 0;  ///< Of the newest lease. 0 before the first.
     std::int64_t floor_capacity_bps = unlimited_bps;
+    PriorityRates preempting_bps{};  ///< See `FloorCapacity`.
     std::optional<double> level_bps;
     int silent_round_count = 0;
     std::uint64_t slow_end_round = 0;

@@ -56,6 +56,25 @@ std::vector<std::int64_t> split_floors(std::int64_t floor_bps, std::span<const G
 
 }  // namespace
 
+void add_preempted_capacity(const CapacityDemand& demand, std::span<GatewayOffer> offers) {
+  for (int index = 0; index < max_priority; ++index) {
+    const auto get_gain = [&](const GatewayOffer& offer) {
+      return std::max<std::int64_t>(offer.preempting_bps[index] - offer.floor_capacity_bps, 0);
+    };
+    std::int64_t missing_bps = demand.get_preceding_bps(index);
+    std::int64_t gain_bps = 0;
+    for (const GatewayOffer& offer : offers) {
+      missing_bps -= offer.floor_capacity_bps;
+      gain_bps += get_gain(offer);
+    }
+    if (missing_bps <= 0) return;
+    const double share =
+        static_cast<double>(missing_bps) / static_cast<double>(std::max(gain_bps, missing_bps));
+    for (GatewayOffer& offer : offers)
+      offer.floor_capacity_bps += scale_rate(get_gain(offer), share);
+  }
+}
+
 std::vector<CapacityDemand> split_demand(const CapacityDemand& demand,
                                          std::span<const GatewayOffer> offers,
                                          bool balances_floors) {
@@ -105,6 +124,11 @@ std::vector<CapacityDemand> split_demand(const CapacityDemand& demand,
                                                             get_capacity(index) / capacity_sum),
                     .elastic_bps = scale_rate(demand.elastic_bps, portion),
                     .weight = demand.weight * portion};
+    const double minimum_share = static_cast<double>(parts[index].minimum_bps) /
+                                 static_cast<double>(std::max<std::int64_t>(demand.minimum_bps, 1));
+    std::ranges::transform(
+        demand.priority_bps, parts[index].priority_bps.begin(),
+        [&](std::int64_t rate_bps) { return scale_rate(rate_bps, minimum_share); });
   }
   return parts;
 }

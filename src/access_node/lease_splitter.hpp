@@ -14,9 +14,14 @@ namespace skylease::access_node {
 struct GatewayOffer {
   ZoneId zone{};
   std::int64_t floor_capacity_bps = 0;
-  std::int64_t floor_bps = 0;  ///< As last requested.
-  double elastic_portion = 1;  ///< Relative to the other gateways.
+  std::int64_t floor_bps = 0;      ///< As last requested.
+  double elastic_portion = 1;      ///< Relative to the other gateways.
+  PriorityRates preempting_bps{};  ///< See `FloorCapacity`.
 };
+
+/// Raises the floor capacities of `offers` by what the priorities of `demand` need of other nodes'
+/// lower ones.
+void add_preempted_capacity(const CapacityDemand& demand, std::span<GatewayOffer> offers);
 
 /// Returns one demand for each of `offers`. Floors stay where they fit, because nodes that all
 /// moved to the same free capacity would lose what they had. Further floors go in proportion to

@@ -45,9 +45,9 @@ class LinkTable {
   void enable_rate_limit(const Tunables& tunables) {
     limiter_.emplace(tunables, floors_.get_beam_count(), floors_.get_bandwidth());
   }
-  void set_budget(const RateBudget& budget, std::int64_t floor_capacity_bps) {
+  void set_budget(const RateBudget& budget, const FloorCapacity& capacity) {
     budget_ = budget;
-    floors_.set_backhaul(floor_capacity_bps, budget);
+    floors_.set_backhaul(capacity, budget);
   }
   const std::optional<RateLimiter>& get_limiter() const { return limiter_; }
 

@@ -15,7 +15,7 @@ void LinkTable::limit_rates() {
   mapped_floor_bps_ = rates.get_held_bps();
   limiter_->update_allowances(
       std::min(rates.get_total_bps(), budget_.get_min_bps()) - mapped_floor_bps_, placement_);
-  if (rates.get_free_bps() >= rates.capacity_bps / contention_divisor) return;
+  if (rates.get_free_bps() >= rates.get_capacity_bps() / contention_divisor) return;
   for (BeamIndex beam = 0; beam < floors_.get_beam_count(); ++beam) {
     if (floors_.get_free_units(beam) < units_per_beam) placement_.note_contention(beam);
   }
@@ -44,8 +44,8 @@ bool LinkTable::has_rate_for_floor(UserId user, Floor floor) const {
   const std::int64_t added_bps =
       floors_.get_floor_bps(floor) - floors_.get_floor_bps(floors_.get_entry(user).held);
   return limiter_->get_allowance_bps(user) >= floors_.get_floor_bps(floor) &&
-         (added_bps <= 0 ||
-          rates.get_held_bps() + added_bps <= std::min(rates.expected_bps, rates.capacity_bps));
+         (added_bps <= 0 || rates.get_held_bps() + added_bps <=
+                                std::min(rates.expected_bps, rates.get_capacity_bps()));
 }
 
 bool LinkTable::has_rate_for_requests() const {

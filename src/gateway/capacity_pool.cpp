@@ -69,13 +69,15 @@ std::optional<wire::CapacityLease> CapacityPool::handle_request(
   lessee.request_epoch = *epoch_;
   lessee.start_epoch = request.start_epoch();
   lessee.end_epoch = request.end_epoch();
+  count_floors(lessee, -1);
   lessee.demand = {static_cast<std::int64_t>(request.first_unit_bps()),
                    static_cast<std::int64_t>(request.minimum_bps()),
                    static_cast<std::int64_t>(request.standby_bps()),
-                   static_cast<std::int64_t>(request.elastic_bps()), request.weight()};
-  floor_sum_bps_ -= lessee.floor_bps;
+                   static_cast<std::int64_t>(request.elastic_bps()),
+                   request.weight(),
+                   decode_priority_rates(request.priority_minimums_bps(), 0)};
   lessee.floor_bps = std::min(lessee.demand.get_floor_bps(), capacity_bps_ - floor_sum_bps_);
-  floor_sum_bps_ += lessee.floor_bps;
+  count_floors(lessee, 1);
   raise_rates(lessee, lessee.floor_bps, gateway_lease_epochs);
   raise_rates(lessee, get_standby_target(lessee), share_lease_epochs);
   raise_elastic_rates(lessee);
@@ -102,23 +104,37 @@ void CapacityPool::advance_epoch(Epoch epoch) {
   allocate_shares();
 }
 
-// First units precede the minimums that fitted before, and those precede further minimums.
+void CapacityPool::count_floors(const Lessee& lessee, int sign) {
+  floor_sum_bps_ += sign * lessee.floor_bps;
+  for (int priority = 0; priority < max_priority; ++priority)
+    preceding_sums_bps_[priority] += sign * lessee.get_preceding_bps(priority);
+}
+
+// First units precede the minimums. Within a priority, those that fitted before go first.
 void CapacityPool::allocate_floors() {
   std::vector<std::int64_t> previous_bps;
   previous_bps.reserve(lessees_.size());
   for (auto& [key, lessee] : lessees_) previous_bps.push_back(std::exchange(lessee.floor_bps, 0));
   floor_sum_bps_ = 0;
+  preceding_sums_bps_ = {};
   const auto raise_floor = [&](Lessee& lessee, std::int64_t floor_bps) {
     const std::int64_t added_bps =
         std::clamp<std::int64_t>(floor_bps - lessee.floor_bps, 0, capacity_bps_ - floor_sum_bps_);
+    if (added_bps == 0) return;
+    count_floors(lessee, -1);
     lessee.floor_bps += added_bps;
-    floor_sum_bps_ += added_bps;
+    count_floors(lessee, 1);
     raise_rates(lessee, lessee.floor_bps, gateway_lease_epochs);
   };
   for (auto& [key, lessee] : lessees_) raise_floor(lessee, lessee.demand.first_unit_bps);
-  for (auto previous = previous_bps.begin(); auto& [key, lessee] : lessees_)
-    raise_floor(lessee, std::min(*previous++, lessee.demand.get_floor_bps()));
-  for (auto& [key, lessee] : lessees_) raise_floor(lessee, lessee.demand.get_floor_bps());
+  for (int priority = max_priority; priority >= 0; --priority) {
+    const auto get_target = [priority](const CapacityDemand& demand) {
+      return priority > 0 ? demand.get_preceding_bps(priority - 1) : demand.get_floor_bps();
+    };
+    for (auto previous = previous_bps.begin(); auto& [key, lessee] : lessees_)
+      raise_floor(lessee, std::min(*previous++, get_target(lessee.demand)));
+    for (auto& [key, lessee] : lessees_) raise_floor(lessee, get_target(lessee.demand));
+  }
 }
 
 void CapacityPool::allocate_shares() {
@@ -177,8 +193,14 @@ wire::CapacityLease CapacityPool::make_lease(Lessee& lessee) {
   for (Epoch epoch = lease.start_epoch(); epoch < end_epoch; ++epoch)
     lease.add_rates_bps(is_unlimited ? unlimited_bps : lessee.sent_bps[epoch - *epoch_]);
   // Nodes move floors here only once the leases start as early as they can need them.
-  if (first_epoch_ <= *epoch_ + gateway_lease_epochs / 2)
+  if (first_epoch_ <= *epoch_ + gateway_lease_epochs / 2) {
     lease.set_floor_capacity_bps(capacity_bps_ - floor_sum_bps_ + lessee.floor_bps);
+    for (int priority = 0; priority < max_priority && 2 * floor_sum_bps_ > capacity_bps_;
+         ++priority) {
+      lease.add_priority_capacities_bps(capacity_bps_ - preceding_sums_bps_[priority] +
+                                        lessee.get_preceding_bps(priority));
+    }
+  }
   if (level_bps_) lease.set_level_bps(static_cast<float>(*level_bps_));
   return lease;
 }

@@ -43,9 +43,16 @@ class CapacityPool {
     std::int64_t floor_bps = 0;  ///< The part of `demand.get_floor_bps()` that fits.
     Rates sent_bps{};
     Rates planned_bps{};  ///< At least `sent_bps`.
+
+    /// Returns the part of `floor_bps` that precedes the minimums of `priority`.
+    std::int64_t get_preceding_bps(int priority) const {
+      return std::min(floor_bps, demand.get_preceding_bps(priority));
+    }
   };
 
   void advance_epoch(Epoch epoch);
+  /// Adds the floors of `lessee` to the sums if `sign` is 1, and removes them if it is -1.
+  void count_floors(const Lessee& lessee, int sign);
   void allocate_floors();
   void allocate_shares();
   std::int64_t get_standby_target(const Lessee& lessee) const;
@@ -63,6 +70,7 @@ class CapacityPool {
   std::map<std::pair<AccessNodeId, std::uint64_t>, Lessee> lessees_;
   Rates planned_sums_bps_{};
   std::int64_t floor_sum_bps_ = 0;
+  PriorityRates preceding_sums_bps_{};
   /// No elastic rate takes it, so the floors of a failed satellite need not wait for an expiry.
   std::int64_t headroom_bps_ = 0;
   double standby_share_ = 1;

@@ -23,7 +23,7 @@ class RateLimiterTest : public testing::Test {
                       .secured_bps = limit_bps,
                       .is_scarce = true};
     budget.rates_bps.fill(limit_bps);
-    links_.set_budget(budget, limit_bps);
+    links_.set_budget(budget, {limit_bps});
   }
 
   /// A lower `user` has a higher rank.

@@ -23,6 +23,8 @@ class CapacityPoolTest : public testing::Test {
     request.set_standby_bps(demand.standby_bps);
     request.set_elastic_bps(demand.elastic_bps);
     request.set_weight(static_cast<float>(demand.weight));
+    request.mutable_priority_minimums_bps()->Assign(demand.priority_bps.begin(),
+                                                    demand.priority_bps.end());
     const wire::CapacityLease lease =
         pool_.handle_request(to_id<AccessNodeId>(node), request, epoch_).value();
     for (Epoch epoch = lease.start_epoch(); const std::uint64_t rate_bps : lease.rates_bps()) {
@@ -103,6 +105,18 @@ TEST_F(CapacityPoolTest, OnlyFirstUnitsTakeTheRatesOfEarlierMinimums) {
 TEST_F(CapacityPoolTest, SilentNodeLosesItsRate) {
   run_epochs({greedy_demand, {.minimum_bps = capacity_bps}});
   EXPECT_GT(run_epochs({greedy_demand})[0], capacity_bps * 9 / 10);
+}
+
+TEST_F(CapacityPoolTest, HigherPriorityTakesTheCapacityOfEarlierMinimums) {
+  constexpr std::int64_t rate_bps = capacity_bps / 2;
+  std::vector<CapacityDemand> demands(3);
+  demands[0] = {.minimum_bps = rate_bps, .priority_bps = {rate_bps}};
+  demands[1] = {.minimum_bps = rate_bps};
+  run_epochs(demands);
+  demands[2] = {.minimum_bps = 2 * rate_bps, .priority_bps = {2 * rate_bps}};
+  EXPECT_EQ(run_epochs(demands), (std::vector<std::int64_t>{rate_bps, 0, rate_bps}));
+  demands[2].priority_bps[1] = 2 * rate_bps;
+  EXPECT_EQ(run_epochs(demands), (std::vector<std::int64_t>{0, 0, 2 * rate_bps}));
 }
 
 }  // namespace

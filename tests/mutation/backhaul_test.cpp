@@ -4,9 +4,11 @@
 #include <gtest/gtest.h>
 
 #include <iostream>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "checker/checker.hpp"
+#include "history/history_reader.hpp"
 #include "simulator/simulator.hpp"
 
 namespace skylease {
@@ -105,6 +107,43 @@ TEST(BackhaulTest, RestartedGatewayWaitsForItsEarlierLeases) {
     { at_s = 10.05, action = "kill", target = "gateway:b", duration_s = 0.02 },
     { at_s = 15.01, action = "kill", target = "gateway:c", duration_s = 0.02 },
   ])");
+}
+
+TEST(BackhaulTest, FullGatewayServesTheHigherPriorityOfAnotherNode) {
+  // Only the gateway over the first town survives, and it carries 20 minimums.
+  const Deployment deployment(parse_scenario(R"(
+    run = { duration_s = 10, warmup_s = 0 }
+    shells = [{ satellites = 48, planes = 1, altitude_km = 1800, inclination_deg = 0 }]
+    gateways = [
+      { name = "a", zone = "a", lat_deg = 0, lon_deg = 10, capacity_gbps = 0.021 },
+      { name = "b", zone = "b", lat_deg = 0, lon_deg = 90, capacity_gbps = 0.1 },
+      { name = "c", zone = "c", lat_deg = 0, lon_deg = 100, capacity_gbps = 0.1 },
+    ]
+    faults = [
+      { at_s = 4, action = "kill", target = "gateway:b" },
+      { at_s = 4, action = "kill", target = "gateway:c" },
+    ]
+    [[populations]]
+    count = 15
+    area = { lat_deg = 0, lon_deg = 95, radius_km = 10 }
+    min_rate_kbps = 1000
+    priority = 2
+    arrival_s = [1, 2]
+    [[populations]]
+    count = 40
+    area = { lat_deg = 0, lon_deg = 10, radius_km = 10 }
+    min_rate_kbps = 1000
+    arrival_s = [0, 1]
+  )"));
+  constexpr Epoch restore_epoch = 70;
+  std::map<std::uint32_t, std::uint64_t> rates_bps;
+  for (const RecordFile& file : simulate_deployment(deployment, {}).history.files) {
+    HistoryReader(file).visit_rows<GrantRecord>([&](const GrantRecord& grant) {
+      if (grant.adopted && grant.start_epoch <= restore_epoch && restore_epoch < grant.end_epoch)
+        rates_bps[to_index(grant.user)] += grant.rate_bps;
+    });
+  }
+  for (std::uint32_t user = 0; user < 15; ++user) EXPECT_GE(rates_bps[user], 1'000'000) << user;
 }
 
 }  // namespace
