@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/container/flat_set.hpp>
+
 #include "controller/ledger_query_service.hpp"
 #include "controller/warm_planner.hpp"
 #include "core/timing.hpp"
@@ -212,14 +214,17 @@ bool Leadership::has_time_before_pass() const {
 }
 
 std::optional<LeaderAudit> Leadership::audit_users() const {
-  if (!users_loaded_ || !environment_.replica.is_ready() || users_.has_unregistered_users())
-    return std::nullopt;
+  if (!users_loaded_ || !environment_.replica.is_ready()) return std::nullopt;
+  // The next tick passes these to the forecast.
+  const auto& queue = users_.get_unregistered_users();
+  const boost::container::flat_set<UserId> queued_users(queue.begin(), queue.end());
   LeaderAudit audit{term_};
   for (std::uint32_t index = 0; index < environment_.network.get_end_user(); ++index) {
     const auto user = to_id<UserId>(index);
     const LedgerEntry* entry = environment_.ledger.find_entry(user);
-    const LedgerRecord row{user, environment_.region, entry && entry->is_served(),
-                           planner_.find_user(user) != nullptr, loads_.contains(user)};
+    const bool is_planned = planner_.find_user(user) != nullptr;
+    const LedgerRecord row{user, environment_.region, entry && entry->is_served(), is_planned,
+                           loads_.contains(user) || (is_planned && queued_users.contains(user))};
     if (row.in_ledger || row.in_planner || row.in_forecast) audit.rows.push_back(row);
   }
   return audit;

@@ -40,6 +40,7 @@ class ServedUsers : private AdmissionParts {
   /// Returns the user's last entry of those that await the term's first commit, or null.
   const LedgerEntry* find_unapplied_entry(UserId user);
   bool has_unregistered_users() const { return !unregistered_users_.empty(); }
+  const std::deque<UserId>& get_unregistered_users() const { return unregistered_users_; }
   /// Passes the load of the next unregistered user to the forecast.
   void register_next_load();
 
