@@ -4,21 +4,25 @@
 
 #include "core/hash_tables.hpp"
 #include "core/timing.hpp"
+#include "radio/shared_copy.hpp"
 
 namespace skylease::access_node {
 namespace {
 
-LinkShare make_planned_share(const RegionLease& planned) {
+LinkShare make_planned_share(const RegionLease& planned, Bandwidth bandwidth) {
   const auto& [region, lease] = planned;
   LinkShare share{.region = region,
                   .beam = lease.beam,
                   .cqi = lease.cqi,
                   .cap_units = lease.cap_units,
                   .weight = lease.weight};
-  if (lease.protection && lease.floor_units == 0 && lease.cap_units <= lease.reserve_units) {
+  if (is_shared_copy(lease)) {
+    const Floor copy = get_copy_terms(lease, bandwidth);
     share.origin = GrantOrigin::protection;
-    share.cap_units = lease.reserve_units;
+    share.cqi = copy.cqi;
+    share.cap_units = copy.unit_count;
     share.is_copy = true;
+    share.weight = CopyOptions::from_lease(lease).has_priority ? 2 : 1;
   } else if (lease.protection && lease.floor_units > 0) {
     share.origin = GrantOrigin::protection;
   } else if (lease.cap_units > 0) {
@@ -213,7 +217,7 @@ std::optional<LinkShare> LinkTable::resolve_link(UserId user) {
   const FloorTable::Entry entry = floors_.get_entry(user);
   const std::optional<RegionLease> planned = leases_.find_lease_in_force(user, entry.held);
   std::optional<LinkShare> share;
-  if (planned) share = make_planned_share(*planned);
+  if (planned) share = make_planned_share(*planned, floors_.get_bandwidth());
   if (share && is_revoked(user, {share->beam, share->cqi})) share->cap_units = 0;
   const auto stored = states_.find(user);
   if (stored == states_.end()) return share;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -260,32 +261,53 @@ std::int64_t ShareBalancer::compute_copy_budget() const {
 }
 
 void ShareBalancer::update_copies() {
-  const auto get_spare_units = [this, budget_units = compute_copy_budget()] {
-    return budget_units - copy_target_sum_;
-  };
-  const auto update_copy = [&](Entry& entry, int margin_units) {
-    if (!entry.request.is_copy) return;
-    if (get_spare_units() < 0) set_target(entry, 0);
-    if (entry.target_units > 0) return;
-    if (entry.request.cap_units + margin_units <= get_spare_units()) {
-      set_target(entry, entry.request.cap_units);
-    } else {
-      smallest_waiting_copy_ = std::min<int>(smallest_waiting_copy_, entry.request.cap_units);
-    }
-  };
-  for (const ShareIndex index : changed_indexes_) update_copy(entries_[index], 0);
-  // The margin keeps a copy from following every small change of demand.
-  if (get_spare_units() < 0 || get_spare_units() >= smallest_waiting_copy_ + headroom_units) {
-    smallest_waiting_copy_ = units_per_beam;
-    // Small copies have priority, so that the spare units protect the most users.
-    std::vector<Entry*> copies;
-    for (Entry& entry : entries_) {
-      if (entry.request.is_copy) copies.push_back(&entry);
-    }
-    std::ranges::stable_sort(copies, {}, [](const Entry* copy) { return copy->request.cap_units; });
-    for (auto copy = copies.rbegin(); get_spare_units() < 0; ++copy) set_target(**copy, 0);
-    for (Entry* copy : copies) update_copy(*copy, headroom_units);
+  const std::int64_t budget_units = compute_copy_budget();
+  bool has_unmet_priority = false;
+  for (const ShareIndex index : changed_indexes_) {
+    Entry& entry = entries_[index];
+    if (!entry.request.is_copy) continue;
+    if (copy_target_sum_ > budget_units) set_target(entry, 0);
+    offer_copy_units(entry, budget_units);
+    has_unmet_priority |= entry.target_units == 0 && entry.request.weight > 1;
   }
+  // The margin keeps a copy from following every small change of demand.
+  const std::int64_t spare_units = budget_units - copy_target_sum_;
+  if (spare_units < 0 || spare_units >= smallest_waiting_copy_ + headroom_units ||
+      has_unmet_priority) {
+    review_copies(budget_units);
+  }
+}
+
+void ShareBalancer::offer_copy_units(Entry& copy, std::int64_t budget_units) {
+  if (copy.target_units > 0) return;
+  if (copy_target_sum_ + copy.request.cap_units <= budget_units) {
+    set_target(copy, copy.request.cap_units);
+  } else {
+    smallest_waiting_copy_ = std::min<int>(smallest_waiting_copy_, copy.request.cap_units);
+  }
+}
+
+void ShareBalancer::review_copies(std::int64_t budget_units) {
+  smallest_waiting_copy_ = units_per_beam;
+  std::vector<Entry*> copies;
+  std::int64_t unmet_priority_units = 0;
+  for (Entry& entry : entries_) {
+    if (!entry.request.is_copy) continue;
+    copies.push_back(&entry);
+    if (entry.request.weight > 1)
+      unmet_priority_units += entry.request.cap_units - entry.target_units;
+  }
+  // Small copies come first, so that the spare units protect the most users.
+  std::ranges::stable_sort(copies, {}, [](const Entry* copy) {
+    return std::pair(-copy->request.weight, copy->request.cap_units);
+  });
+  for (Entry* copy : copies | std::views::reverse) {
+    const std::int64_t reserved_units = copy->request.weight > 1 ? 0 : unmet_priority_units;
+    if (copy_target_sum_ + reserved_units <= budget_units) break;
+    set_target(*copy, 0);
+  }
+  for (Entry* copy : copies)
+    offer_copy_units(*copy, budget_units - (copy->request.weight > 1 ? 0 : headroom_units));
 }
 
 RegionLoads ShareBalancer::compute_loads() const {

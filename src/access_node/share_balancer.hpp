@@ -19,6 +19,7 @@ struct ShareRequest {
   std::uint8_t renewal_epochs = 1;
   /// A shared protection copy: it gets `cap_units` if that many are spare, or else nothing.
   bool is_copy = false;
+  /// Copies with a higher weight get their units first.
   std::uint8_t weight = 1;
 
   bool operator==(const ShareRequest&) const = default;
@@ -110,6 +111,9 @@ class ShareBalancer {
   /// Returns the units that all shared copies together may have.
   std::int64_t compute_copy_budget() const;
   void update_copies();
+  void offer_copy_units(Entry& copy, std::int64_t budget_units);
+  /// Gives `budget_units` to the copies in order of priority, and leaves others alone if possible.
+  void review_copies(std::int64_t budget_units);
 
   float tolerance_;
   float copy_level_units_;

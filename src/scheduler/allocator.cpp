@@ -11,6 +11,8 @@ namespace {
 
 /// A fade margin needs room for this many equal floors, because taking it back costs a quarantine.
 constexpr int margin_floor_count = 3;
+/// A copy gets a wide fade margin if this many units stay idle, and keeps it down to a quarter.
+constexpr int min_wide_margin_idle_units = 200;
 /// Traffic is split onto a further link only for this relative gain in rate.
 constexpr double min_split_gain = 0.2;
 /// A factor that outweighs any difference between the scores of a policy.
@@ -175,6 +177,11 @@ class Allocator {
            std::int64_t{free_units} *
                    get_unit_rate_bps(candidate.margin_cqi, candidate.bandwidth) >=
                user_.terms.min_rate_bps;
+  }
+
+  bool fits_copy_share(const Candidate& candidate) const {
+    return get_units(user_.terms.min_rate_bps, candidate.cqi, candidate.bandwidth) <=
+           candidate.free_copy_share_units;
   }
 
   Cqi choose_minimum_cqi(const Candidate& candidate) const {
@@ -360,14 +367,18 @@ class Allocator {
     float rank = 1 + weight / (weight + static_cast<float>(variate));
     // Each condition outweighs all that follow it.
     const PlannedLink* link = candidate.link;
-    if (!candidate.avoided) rank += 256;
-    if (reserves && tentative_ && has_headroom(candidate, result_.links.front().node)) rank += 128;
-    if (candidate.visible_epochs > max_handover_lead_epochs) rank += 64;
-    if (reserves && candidate.is_durable()) rank += 32;
+    if (!candidate.avoided) rank += 512;
+    if (reserves && tentative_ && has_headroom(candidate, result_.links.front().node)) rank += 256;
+    if (candidate.visible_epochs > max_handover_lead_epochs) rank += 128;
+    if (reserves && candidate.is_durable()) rank += 64;
     if (reserves && (link ? fits_minimum(candidate) : fits_minimum_with_margin(candidate)))
-      rank += 16;
-    if (reserves && fits_minimum_with_margin(candidate)) rank += 8;
-    if (reserves && can_carry_copy(candidate)) rank += 4;
+      rank += 32;
+    if (reserves && fits_minimum_with_margin(candidate)) rank += 16;
+    if (reserves && can_carry_copy(candidate)) {
+      rank += 8;
+    } else if (reserves && !tentative_ && fits_copy_share(candidate)) {
+      rank += 4;
+    }
     if (link) rank += 2;
     if (reserves && link && link->lease.cqi > 0 && link->lease.beam == candidate.beam) rank += 1;
     return rank;
@@ -376,6 +387,30 @@ class Allocator {
   void reserve_minimum(Lease& lease, Bandwidth bandwidth) const {
     lease.reserve_units = clamp_to_beam(get_units(user_.terms.min_rate_bps, lease.cqi, bandwidth));
     lease.protected_node = result_.links.front().node;
+  }
+
+  bool fits_wide_margin(const Candidate& candidate, int reserve_units) const {
+    const PlannedLink* link = candidate.link;
+    const bool has_wide_margin = link && link->lease.beam == candidate.beam &&
+                                 is_shared_copy(link->lease) &&
+                                 CopyOptions::from_lease(link->lease).has_wide_margin;
+    const double max_units = max_copy_unit_factor * reserve_units;
+    return max_units <= floor_slack_units &&
+           max_units + min_wide_margin_idle_units / (has_wide_margin ? 4.0 : 1.0) <=
+               candidate.free_copy_units;
+  }
+
+  /// A copy has a wide fade margin in idle units, and none on a full beam, where other users would
+  /// pay for it. A cell has many minimums on its one beam, and all its failures hit the same ones.
+  void add_shared_copy(const Candidate& candidate) {
+    add_link(candidate, {candidate.beam, can_carry_copy(candidate) ? choose_minimum_cqi(candidate)
+                                                                   : candidate.cqi});
+    Lease& lease = result_.links.back().lease;
+    reserve_minimum(lease, candidate.bandwidth);
+    const CopyOptions options{.has_wide_margin = fits_wide_margin(candidate, lease.reserve_units),
+                              .has_priority = user_.tile_table->has_cell(lease.protected_node)};
+    lease.protection = true;
+    lease.weight = options.to_weight();
   }
 
   void add_reserving_standby(const Candidate& candidate) {
@@ -389,6 +424,8 @@ class Allocator {
         !tentative_ && get_split_surplus_bps(candidate) > 0 ? get_split_units(candidate, cqi) : 0;
     if (split_units > minimum_units) {
       add_traffic_link(candidate, cqi, floor_units, split_units);
+    } else if (protects && user_.terms.protection == Protection::shared) {
+      return add_shared_copy(candidate);
     } else {
       add_link(candidate,
                {candidate.beam, cqi, clamp_to_beam(floor_units), clamp_to_beam(floor_units)});

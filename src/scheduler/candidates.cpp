@@ -287,11 +287,15 @@ CellRole CandidateFinder::Search::get_cell_role(AccessNodeId node, const Vec3& p
   candidate.free_floor_units = beam.get_free_floor_units();
   candidate.idle_units = beam.water.get_idle_units();
   candidate.free_copy_units = candidate.idle_units - beam.copy_units;
+  candidate.free_copy_share_units =
+      static_cast<int>(finder_.tunables_.copy_share * candidate.free_floor_units) - beam.copy_units;
   candidate.node_minimum_count = node.get_minimum_count();
   if (candidate.link && candidate.link->lease.beam == candidate.beam) {
     const Lease& lease = candidate.link->lease;
     candidate.free_floor_units = std::max(candidate.free_floor_units, 0) + lease.floor_units;
-    if (lease.protection) candidate.free_copy_units += lease.reserve_units;
+    const int own_copy_units = lease.protection ? node.get_copy_units(lease) : 0;
+    candidate.free_copy_units += own_copy_units;
+    candidate.free_copy_share_units += own_copy_units;
     if (lease.cap_units > 0) candidate.share_units = beam.water.get_level();
     if (candidate.share_units >= units_per_beam) candidate.idle_units += lease.cap_units;
   }

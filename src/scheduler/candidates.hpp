@@ -36,11 +36,12 @@ struct Candidate {
   float snr_db = 0;
   /// The units that the user would get here without a cap: the inverse of the beam's price.
   float share_units = 0;
-  /// These three include what the user itself holds on the beam.
+  /// These four include what the user itself holds on the beam.
   int free_floor_units = 0;
   int idle_units = 0;
   int free_copy_units = 0;
-  int node_minimum_count = 0;  ///< The region's minimums on all beams of the access node.
+  int free_copy_share_units = 0;  ///< Of `Tunables::copy_share`.
+  int node_minimum_count = 0;     ///< The region's minimums on all beams of the access node.
   /// For how long the beam and `cqi` are known to hold.
   int valid_epochs = 0;
   /// For how long the access node stays in view.

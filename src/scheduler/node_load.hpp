@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "radio/shared_copy.hpp"
 #include "scheduler/user_state.hpp"
 #include "scheduler/water_level.hpp"
 
@@ -85,6 +86,11 @@ class NodeLoad {
   void set_foreign_loads(std::span<const ForeignLoad> loads);
 
   const BeamLoad& get_beam(BeamIndex beam) const { return beams_[beam]; }
+  /// Returns the units that `lease`, which has `protection`, needs beside those of its floor.
+  int get_copy_units(const Lease& lease) const {
+    return is_shared_copy(lease) ? get_copy_terms(lease, bandwidth).unit_count
+                                 : lease.reserve_units;
+  }
   std::size_t get_beam_count() const { return beams_.size(); }
   /// Returns the number of leases with a floor, without dedicated copies.
   int get_minimum_count() const { return minimum_count_; }
@@ -126,7 +132,7 @@ class NodeLoad {
   void count_lease(const Lease& lease, int sign) {
     if (lease.cap_units > 0)
       beams_[lease.beam].water.change_lease(lease.floor_units, lease.cap_units, lease.weight, sign);
-    if (lease.protection) beams_[lease.beam].copy_units += sign * lease.reserve_units;
+    if (lease.protection) beams_[lease.beam].copy_units += sign * get_copy_units(lease);
     if (lease.reserve_units > 0) count_headroom(lease, sign);
     lease_count_ += sign;
     if (lease.floor_units > 0 && !lease.protection) minimum_count_ += sign;

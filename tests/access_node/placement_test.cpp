@@ -5,6 +5,7 @@
 #include "access_node/grant_audit.hpp"
 #include "access_node/link_table.hpp"
 #include "core/random.hpp"
+#include "radio/shared_copy.hpp"
 
 namespace skylease::access_node {
 namespace {
@@ -18,10 +19,11 @@ RegionLease make_share(int floor_units, int cap_units, int beam = 0) {
                     static_cast<std::uint16_t>(cap_units)}};
 }
 
-RegionLease make_copy(int unit_count) {
+RegionLease make_copy(int unit_count, CopyOptions options = {}) {
   RegionLease share = make_share(0, 0);
   share.lease.reserve_units = unit_count;
   share.lease.protection = true;
+  share.lease.weight = options.to_weight();
   return share;
 }
 
@@ -354,6 +356,39 @@ TEST(PlacementCopyTest, CopiesLeaveEachOtherRequestTwoUnits) {
   harness.run_epochs();
   EXPECT_EQ(harness.get_units(0), 200);
   EXPECT_EQ(harness.get_units(1), 0);
+}
+
+TEST(PlacementCopyTest, CopyWithPriorityDisplacesTheLargestOtherCopy) {
+  PlacementHarness harness({.copy_share = 0.2});
+  harness.set_shares(3, 500, make_share(0, 500));
+  harness.updates[0] = make_copy(500);
+  harness.updates[1] = make_copy(800);
+  harness.run_epochs();
+  harness.updates[2] = make_copy(900, {.has_priority = true});
+  harness.run_epochs(2);
+  EXPECT_EQ(harness.get_units(0), 500);
+  EXPECT_EQ(harness.get_units(1), 0);
+  EXPECT_EQ(harness.get_units(2), 900);
+  harness.updates[2] = make_copy(2100, {.has_priority = true});
+  harness.run_epochs(2);
+  EXPECT_EQ(harness.get_units(1), 800);
+  EXPECT_EQ(harness.get_units(2), 0);
+}
+
+TEST(PlacementCopyTest, WideMarginKeepsTheRateOfTheCopyAndTheHeadroomOfItsReservation) {
+  PlacementHarness harness;
+  harness.updates[0] = make_copy(1000, {.has_wide_margin = true});
+  harness.run_epochs();
+  const Cqi cqi = harness.get_grant(0).cqi;
+  EXPECT_LE(get_cqi_threshold_db(cqi), get_cqi_threshold_db(10) - 6);
+  EXPECT_EQ(harness.get_units(0), get_required_units(1000 * get_unit_rate_bps(10), cqi));
+  RegionLease reservation = make_share(9000, 9000);
+  reservation.lease.tentative = true;
+  const UserLease row{UserId{1}, reservation.lease};
+  DecodedPlan plan;
+  plan.leases = {row};
+  plan.digest = hash_lease(row) + hash_lease({UserId{0}, harness.shares.at(UserId{0}).lease});
+  EXPECT_THAT(harness.links.apply_plan({}, plan, false), testing::Optional(testing::IsEmpty()));
 }
 
 TEST_F(PlacementTest, BecomesIdleWhenTheLastQuarantineEnds) {
