@@ -3,6 +3,8 @@
 #include <cmath>
 #include <limits>
 
+#include "scheduler/link_selection.hpp"
+
 namespace skylease::scheduler {
 namespace {
 
@@ -15,6 +17,13 @@ constexpr int replacement_draw_count = 8;
 constexpr int min_trusted_visible_epochs = 100;
 /// Up to this share, moving whole users balances beams as well as splitting their traffic does.
 constexpr float max_unsplit_share_units = units_per_beam / 50.0F;
+/// Up to this share, a user hardly moves the level of its beam, so present prices show whether
+/// joint planning would change its links.
+constexpr float max_price_taking_units = 0.03F * units_per_beam;
+/// The utility that moving such a user's traffic to another beam of its links must add.
+constexpr float min_switch_gain = 0.02F;
+/// No new link is worth its cost below this fraction of the user's present rate per price.
+constexpr float min_new_link_price_ratio = 0.7F;
 
 /// An access node that the user can keep or get a link to, with its best beam.
 struct LinkOption {
@@ -99,7 +108,7 @@ class FastPath::Attempt {
     const WaterLevel& water = get_water(*serving_);
     const std::int64_t demand_units = get_demand_units(*serving_);
     return fits_idle_units(water, serving_->link->lease, demand_units) ||
-           (!may_move && needs_one_beam(water, demand_units));
+           (may_move ? has_best_links() : needs_one_beam(water, demand_units));
   }
 
   LeaseValidity commit_links(PassNumber pass) {
@@ -187,6 +196,81 @@ class FastPath::Attempt {
         candidate.valid_epochs, candidate.visible_epochs, find_link(user_.links, candidate.node)};
   }
 
+  float get_share_rate_bps(const LinkOption& option) const {
+    const WaterLevel& water = get_water(option);
+    const float share_units = &option == serving_ ? water.get_level() : water.get_newcomer_share();
+    return can_carry_traffic(option)
+               ? share_units * static_cast<float>(
+                                   get_unit_rate_bps(option.cqi, get_node(option.node).bandwidth))
+               : 0;
+  }
+
+  /// Returns the user's log rate less its cost to others, on a beam that gives `share_rate_bps` per
+  /// weight.
+  float get_utility(float share_rate_bps) const {
+    const float fair_rate_bps =
+        std::max(share_rate_bps, 1.0F) * static_cast<float>(user_.terms.weight);
+    const float rate_bps = std::min(fair_rate_bps, static_cast<float>(user_.demand_bps));
+    return std::log(rate_bps) - rate_bps / fair_rate_bps;
+  }
+
+  /// True if joint planning would leave the traffic and the links of a user with a small share as
+  /// they are. It makes a due search.
+  bool has_best_links() {
+    const float level = get_water(*serving_).get_level();
+    if (path_.policy_.joint_method == JointMethod::none || level < 1 ||
+        level * static_cast<float>(user_.terms.weight) > max_price_taking_units ||
+        option_count_ != std::ssize(user_.links) || !get_options().back().link) {
+      return false;
+    }
+    const float rate_bps = get_share_rate_bps(*serving_);
+    float standby_rate_bps = 0;
+    for (const LinkOption& option : get_options()) {
+      if (&option != serving_)
+        standby_rate_bps = std::max(standby_rate_bps, get_share_rate_bps(option));
+    }
+    if (standby_rate_bps > rate_bps &&
+        get_utility(standby_rate_bps) > get_utility(rate_bps) + min_switch_gain) {
+      return false;
+    }
+    if (user_.get_search_age(epoch_) < path_.tunables_.dwell_epochs) return true;
+    if (has_better_new_link(rate_bps, standby_rate_bps)) return false;
+    user_.last_search_epoch = epoch_;
+    return true;
+  }
+
+  /// Evaluates `LinkSelector::find_best_change` at constant prices.
+  bool has_better_new_link(float rate_bps, float standby_rate_bps) {
+    const Tunables& tunables = path_.tunables_;
+    // The holding value that a new link displaces, if it replaces a standby or the serving link.
+    double standby_value = 0;
+    double serving_value = std::numeric_limits<double>::infinity();
+    if (option_count_ == user_.terms.max_links) {
+      standby_value = serving_value;
+      for (const LinkOption& option : get_options()) {
+        double& value = &option == serving_ ? serving_value : standby_value;
+        value = std::min(value, get_holding_value(get_share_rate_bps(option) / rate_bps,
+                                                  option.visible_epochs, tunables));
+      }
+    }
+    const float utility = get_utility(rate_bps);
+    const float standby_gain = get_utility(standby_rate_bps) - utility;
+    const double cost = get_link_cost(user_, option_count_, tunables);
+    const auto is_better = [&](const Candidate& candidate) {
+      if (!candidate.is_available() || !candidate.is_durable()) return false;
+      const float gain = get_utility(candidate.get_share_rate_bps()) - utility;
+      if (candidate.link) return gain > min_switch_gain;
+      return get_holding_value(candidate.get_share_rate_bps() / rate_bps, candidate.visible_epochs,
+                               tunables) +
+                 std::max(std::max(gain, 0.0F) - standby_value,
+                          std::max(gain, standby_gain) - serving_value) >
+             cost;
+    };
+    return std::ranges::any_of(
+        path_.finder_.find_faster_beams(user_, min_new_link_price_ratio * rate_bps, epoch_),
+        is_better);
+  }
+
   /// No other beam is better if idle units carry the demand, or if it takes a single unit.
   bool start_on_held_link() {
     std::uint32_t best_rate_bps = user_.demand_bps - 1;
@@ -206,10 +290,7 @@ class FastPath::Attempt {
   bool start_on_best_beam() {
     float best_score = 0;
     for (LinkOption& option : get_options()) {
-      const float rate_bps =
-          get_water(option).get_newcomer_share() *
-          static_cast<float>(get_unit_rate_bps(option.cqi, get_node(option.node).bandwidth));
-      const float score = can_carry_traffic(option) ? rate_bps : 0;
+      const float score = get_share_rate_bps(option);
       serving_ = score > best_score ? &option : serving_;
       best_score = std::max(best_score, score);
     }

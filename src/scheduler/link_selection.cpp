@@ -58,14 +58,23 @@ bool is_better_beam(const NodeOption& option, const NodeOption& other, const Use
   return evaluate_beam(option) > evaluate_beam(other);
 }
 
-double LinkSelector::get_holding_value(const NodeOption& option, const RateSplit& present) const {
+double get_holding_value(double price_ratio, int visible_epochs, const Tunables& tunables) {
+  price_ratio = std::min(price_ratio, 1.0);
+  return tunables.move_hysteresis * (view_value + price_value * price_ratio * price_ratio) *
+         visible_epochs / (visible_epochs + static_cast<double>(half_value_epochs));
+}
+
+double get_link_cost(const UserState& user, std::size_t link_count, const Tunables& tunables) {
+  const double cost = link_cost * tunables.move_hysteresis;
+  // The fewer links remain, the more of the user's traffic a replacement puts at risk.
+  return link_count < user.terms.max_links ? cost
+                                           : cost * max_links_per_user / user.terms.max_links;
+}
+
+double LinkSelector::evaluate_holding(const NodeOption& option, const RateSplit& present) const {
   const double price_ratio =
-      option.supply
-          ? std::min(option.supply->get_entry_level_bps() / std::max(present.level_bps, 1.0), 1.0)
-          : 0;
-  const double visible_epochs = option.candidate->visible_epochs;
-  return tunables_.move_hysteresis * (view_value + price_value * price_ratio * price_ratio) *
-         visible_epochs / (visible_epochs + half_value_epochs);
+      option.supply ? option.supply->get_entry_level_bps() / std::max(present.level_bps, 1.0) : 0;
+  return get_holding_value(price_ratio, option.candidate->visible_epochs, tunables_);
 }
 
 std::optional<LinkChange> LinkSelector::find_best_change(const LinkSet& links) const {
@@ -78,7 +87,7 @@ std::optional<LinkChange> LinkSelector::find_best_change(const LinkSet& links) c
   const auto try_new_links = [&](const LinkSet& kept_links, const RateSplit& kept, double cost) {
     for (const NodeOption& option : options_) {
       if (std::ranges::count(links, &option) > 0) continue;
-      const double fixed_gain = get_holding_value(option, present) - cost - present.utility;
+      const double fixed_gain = evaluate_holding(option, present) - cost - present.utility;
       // By duality, the surplus at a fixed price is an upper bound of the exact gain.
       const double surplus = get_surplus(option, kept);
       double gain = fixed_gain + kept.utility + surplus;
@@ -91,13 +100,11 @@ std::optional<LinkChange> LinkSelector::find_best_change(const LinkSet& links) c
     }
   };
 
+  const double cost = get_link_cost(user_, links.size(), tunables_);
   if (links.size() < user_.terms.max_links) {
-    try_new_links(links, present, link_cost * tunables_.move_hysteresis);
+    try_new_links(links, present, cost);
     return best;
   }
-  // The fewer links remain, the more of the user's traffic a replacement puts at risk.
-  const double cost =
-      link_cost * tunables_.move_hysteresis * max_links_per_user / user_.terms.max_links;
   for (const NodeOption* removed : links) {
     LinkSet kept_links;
     std::ranges::remove_copy(links, std::back_inserter(kept_links), removed);
@@ -107,7 +114,7 @@ std::optional<LinkChange> LinkSelector::find_best_change(const LinkSet& links) c
     } else {
       kept.utility -= get_surplus(*removed, present);
     }
-    try_new_links(kept_links, kept, cost + get_holding_value(*removed, present));
+    try_new_links(kept_links, kept, cost + evaluate_holding(*removed, present));
   }
   return best;
 }

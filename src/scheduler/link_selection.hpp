@@ -25,6 +25,12 @@ LinkSet select_traffic_links(const LinkSet& links, const UserState& user);
 /// Compares two beams as the user's only one.
 bool is_better_beam(const NodeOption& option, const NodeOption& other, const UserState& user);
 
+/// Returns the utility of a link apart from its traffic. `price_ratio` is the level of its beam
+/// over the user's present one.
+double get_holding_value(double price_ratio, int visible_epochs, const Tunables& tunables);
+/// Returns the utility that a new link of `user` must add, if the user has `link_count` links.
+double get_link_cost(const UserState& user, std::size_t link_count, const Tunables& tunables);
+
 struct LinkChange {
   LinkSet kept_links;
   const NodeOption* new_link = nullptr;
@@ -42,7 +48,7 @@ class LinkSelector {
   std::optional<LinkChange> find_best_change(const LinkSet& links) const;
 
  private:
-  double get_holding_value(const NodeOption& option, const RateSplit& present) const;
+  double evaluate_holding(const NodeOption& option, const RateSplit& present) const;
 
   const UserState& user_;
   std::span<const NodeOption> options_;

@@ -138,7 +138,10 @@ class Planner {
   void prefetch_queue(const UserQueue& queue) const;
   void queue_user(UserIndex index, Priority priority);
   void queue_urgent_user(UserIndex index);
+  /// These two are in planner_settings.cpp.
   void queue_users_of_avoided_satellites();
+  /// Raises the priority of users with `Priority::review` whose satellites set before their turn.
+  void queue_expiring_reviews(std::size_t max_review_count);
   /// Queues the users whose backup floors are on a cell among `candidates`, which had no room.
   void queue_backup_cell_users(std::span<const Candidate> candidates);
   /// These two are in planner_repacking.cpp. `user` has found no room on `candidates`.
@@ -218,6 +221,8 @@ class Planner {
   /// be waiting behind routine work.
   ReviewSchedule link_expiries_;
   std::array<UserQueue, to_index(Priority::none)> queues_;
+  /// `queue_expiring_reviews` has seen this many users at the front of the review queue.
+  std::size_t checked_review_count_ = 0;
 };
 
 }  // namespace skylease::scheduler

@@ -6,7 +6,6 @@
 #include "core/work.hpp"
 #include "radio/link_budget.hpp"
 #include "scheduler/planner.hpp"
-#include "topology/avoidance.hpp"
 
 namespace skylease::scheduler {
 namespace {
@@ -51,6 +50,11 @@ void Planner::start_at(Epoch epoch) {
   for (const auto& [tile, table] :
        tiles_ | std::views::take(tunables_.load_limits.initial_tile_count)) {
     mark_needed_nodes(*table);
+  }
+  // Tasks compute the other views while the vote and the fences are in flight.
+  for (const auto& [tile, table] :
+       tiles_ | std::views::drop(tunables_.load_limits.initial_tile_count)) {
+    views_.request_view(tile, epoch, {satellite_sample_size});
   }
 }
 
@@ -369,33 +373,6 @@ void Planner::begin_epoch(Epoch epoch) {
     queue_user(index, user.phase != UserPhase::admitted ? Priority::reservation
                       : user.has_minimum()              ? Priority::handover
                                                         : Priority::changed);
-  }
-}
-
-// A view shows an avoidance only seconds ahead, which can be long before an idle user's next
-// review.
-void Planner::queue_users_of_avoided_satellites() {
-  constexpr Epoch slice_count = min_view_lookahead_epochs / 2;
-  const Epoch set_epoch = get_interval_start(epoch_) + avoidance_interval_epochs;
-  const Epoch slice = epoch_ + min_view_lookahead_epochs - 1 - set_epoch;
-  if (slice < 0 || slice >= slice_count) return;
-  const auto end_index = static_cast<UserIndex>(users_.size() * (slice + 1) / slice_count);
-  for (auto index = static_cast<UserIndex>(users_.size() * slice / slice_count); index < end_index;
-       ++index) {
-    const UserState& user = users_[index];
-    if (user.links.empty()) continue;
-    TileTable& tile = *user.tile_table;
-    if (!tile.has_view(epoch_) && !tile.request_view(views_, epoch_)) {
-      queue_user(index, Priority::review);
-      continue;
-    }
-    const auto is_setting = [&](const PlannedLink& link) {
-      const std::span<const TilePass> passes = tile.find_passes(link.node);
-      return passes.empty() ? tile.omits_satellite(link.node)
-                            : tile.get_first_epoch() + passes.front().set_offset == set_epoch;
-    };
-    if (std::ranges::any_of(user.links, is_setting))
-      queue_user(index, user.has_minimum() ? Priority::handover : Priority::link_expiry);
   }
 }
 

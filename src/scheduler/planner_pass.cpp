@@ -41,6 +41,13 @@ bool awaits_inherited_state(const UserState& user, Epoch epoch) {
           std::ranges::none_of(user.links, &PlannedLink::carries_minimum));
 }
 
+/// True if the leases of the previous leader serve the user, so that its first review can wait for
+/// the task that computes its view.
+bool has_inherited_service(const UserState& user) {
+  return user.inherited && !user.underserved && !user.is_watched && user.avoided_nodes.empty() &&
+         !user.links.empty() && (user.get_offered_rate_bps() == 0 || is_served(user));
+}
+
 /// The ledger's position of a moving user is out of date. A minimum that has never been served can
 /// have been refused with `commit_timeout`.
 bool awaits_first_report(const UserState& user) {
@@ -68,10 +75,13 @@ PassResult Planner::run_pass(const std::function<bool()>& is_past_deadline,
   result_ = {.pass = result_.pass + 1};
   queue_users_of_changed_nodes();
   queue_blocking_minimums();
+  if (lowest_priority == Priority::review) queue_expiring_reviews(max_review_count);
   for (std::uint32_t priority = 0; priority <= to_index(lowest_priority); ++priority) {
     for (auto& queue = queues_[priority]; !queue.empty();) {
       prefetch_queue(queue);
       const UserIndex index = queue.pop_front();
+      if (priority == to_index(Priority::review) && checked_review_count_ > 0)
+        --checked_review_count_;
       if (to_index(users_[index].queued_priority) != priority) continue;
       users_[index].queued_priority = Priority::none;
       const std::uint64_t computation_count = views_.get_computation_count();
@@ -113,6 +123,10 @@ int Planner::plan_user(UserIndex index) {
   }
   if (awaits_first_report(user)) return plan_unreported_user(user);
   if (fast_path_.try_change_cap(user)) return 0;
+  if (epoch_ < first_epoch_ + inherited_state_timeout_epochs && has_inherited_service(user) &&
+      !user.tile_table->has_view(epoch_) && !user.tile_table->request_view(views_, epoch_)) {
+    return 1;
+  }
   user.tile_table->update_view(views_, epoch_);
   for (const PlannedLink& link : user.links) user.tile_table->include_satellite(views_, link.node);
   const bool may_move =
@@ -362,7 +376,11 @@ int Planner::choose_review_delay(const UserState& user, const LeaseValidity& val
       user.has_minimum() ? min_rate_handover_lead_epochs : best_effort_handover_lead_epochs;
   const int lead_epochs = min_lead_epochs + static_cast<int>(random_.draw_uniform(
                                                 0, max_handover_lead_epochs - min_lead_epochs + 1));
-  int delay = std::min(validity.valid_epochs, validity.visible_epochs) - lead_epochs;
+  // Leaving a satellite takes up to two plans, and must outlast a failover.
+  int delay = std::min(
+      validity.valid_epochs - lead_epochs,
+      validity.visible_epochs -
+          (user.has_minimum() ? lead_epochs : (lead_epochs + max_handover_lead_epochs) / 2));
   if (validity.visible_epochs > 2 * min_view_lookahead_epochs) {
     // The setting time is an estimate, so the review comes well before it.
     const int limit = std::min(validity.visible_epochs, max_review_delay_epochs * 3 / 2) * 2 / 3;

@@ -50,6 +50,44 @@ TEST_P(PlannerBacklogTest, ExpiringLinkIsReplacedWhileRoutineWorkIsNeverReached)
   EXPECT_NE(find_nodes(0), first_nodes);
 }
 
+TEST_P(PlannerBacklogTest, NewLeaderReplacesSettingLinksAheadOfTheReviewQuota) {
+  add_backlog_users();
+  for (std::uint32_t user = 1; user <= backlog_user_count; ++user)
+    planner->apply_report(make_report(user), 2, {});
+  run_epoch();
+  const auto is_setting = [&](const BeamPass& pass) {
+    return pass.set_epoch < epoch + 20 && !leases[pass.access_node].empty();
+  };
+  const auto find_setting_node = [&]() -> std::optional<AccessNodeId> {
+    const std::vector<BeamPass>& passes = coverage.get_view(make_report(0).tile, epoch).passes;
+    const auto pass = std::ranges::find_if(passes, is_setting);
+    return pass == passes.end() ? std::nullopt : std::optional(pass->access_node);
+  };
+  while (!find_setting_node()) ++epoch;
+  const AccessNodeId node = *find_setting_node();
+  restart_planner();
+  for (std::uint32_t user = 1; user <= backlog_user_count; ++user)
+    planner->add_user(make_report(user), 0, {}, {}, UserPhase::admitted);
+  run_epoch(true, false, /*max_review_count=*/1);
+  EXPECT_THAT(leases[node], testing::IsEmpty());
+  EXPECT_GT(planner->get_queued_review_count(), 0);
+}
+
+TEST_P(PlannerBacklogTest, BestEffortLeavesASatelliteAFailoverBeforeItSets) {
+  constexpr Epoch failover_epochs = 15;
+  for (std::uint32_t user = 0; user < 200; ++user) add_user(user, 0);
+  int setting_count = 0;
+  while (epoch < 4000) {
+    run_epoch();
+    for (const BeamPass& pass : coverage.get_view(make_report(0).tile, epoch).passes) {
+      if (pass.set_epoch != epoch + failover_epochs) continue;
+      EXPECT_THAT(leases[pass.access_node], testing::IsEmpty()) << "epoch " << epoch;
+      ++setting_count;
+    }
+  }
+  EXPECT_GT(setting_count, 5);
+}
+
 TEST_P(PlannerBacklogTest, WaitIsThatOfTheOldestQueuedUser) {
   add_backlog_users();
   run_epoch(true, /*past_deadline=*/true);

@@ -39,14 +39,16 @@ class PlannerTest : public testing::TestWithParam<std::string> {
   }
   void SetUp() override { restart_planner(); }
 
-  PassResult run_epoch(bool confirm = true, bool past_deadline = false) {
+  PassResult run_epoch(bool confirm = true, bool past_deadline = false,
+                       std::size_t max_review_count = SIZE_MAX) {
     planner->begin_epoch(++epoch);
     connect_needed_nodes(*planner, network, [&](AccessNodeId node) {
       std::vector<UserLease> stored;
       for (const auto& [user, lease] : leases[node]) stored.push_back({user, lease});
       return stored;
     });
-    PassResult result = planner->run_pass([&] { return past_deadline; });
+    PassResult result =
+        planner->run_pass([&] { return past_deadline; }, Priority::review, max_review_count);
     const auto apply_change = [&](AccessNodeId node, const LeaseChange& change) {
       auto& stored = leases[node];
       EXPECT_EQ(change.before,

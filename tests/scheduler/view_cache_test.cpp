@@ -109,6 +109,19 @@ TEST_F(ViewCacheTest, PassChecksItsDeadlineAfterEachMiss) {
   EXPECT_EQ(views.get_miss_count(), 1);
 }
 
+TEST_F(ViewCacheTest, FirstReviewOfAnInheritedUserWaitsForTheTaskUpToATimeout) {
+  Planner planner(network, tunables, get_policy("price"), RegionId{}, views, 0);
+  planner.add_user({.tile = tile}, 0, {}, {}, UserPhase::admitted);
+  planner.start_at(0);
+  planner.connect_node(AccessNodeId{}, std::vector<UserLease>(1));
+  for (Epoch epoch = 1; epoch <= inherited_state_timeout_epochs; ++epoch) {
+    EXPECT_EQ(views.get_miss_count(), 0);
+    planner.begin_epoch(epoch);
+    planner.run_pass([] { return false; });
+  }
+  EXPECT_EQ(views.get_miss_count(), 1);
+}
+
 TEST_F(ViewCacheTest, LaterTermsAndEpochsFindEveryViewComputed) {
   make_planner(0)->start_at(0);
   finish_tasks(0);
