@@ -391,6 +391,9 @@ TEST_F(DisplacementTest, LaterArrivalMayTakeUnitsThatWouldNotHaveServedTheMinimu
   EXPECT_EQ(count_overcommits(min_rate_units, min_rate_units - 3), 0);
   EXPECT_EQ(count_overcommits(min_rate_units, min_rate_units - 2), 1) << "cell A would have served";
   EXPECT_EQ(count_overcommits(min_rate_units - 1, 1), 1) << "the minimum depended on cell A";
+  add_link(0, cell_a, 2s, 10s, LinkEndReason::link_limit);
+  EXPECT_EQ(count_overcommits(min_rate_units - 1, 1), 0) << "the terminal evicted cell A";
+  EXPECT_EQ(count_overcommits(min_rate_units, min_rate_units - 2), 1) << "cell A would have served";
 }
 
 TEST_F(DisplacementTest, LateFirstGrantOfALaterAdmissionIsAnOvercommitUnlessItHasPriority) {

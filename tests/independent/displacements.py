@@ -50,7 +50,16 @@ def list_material_beams(timeline, grants, epoch):
         selected += [grant for grant in outside if get_beam(grant) != beam]
         return would_carry_minimum(timeline, selected, epoch)
 
-    decisive_beams = {beam for beam in beams if not carries_minimum(beam, current_grants, grants)}
+    evicted_nodes = {
+        link.access_node
+        for link in timeline.links
+        if link.end_reason == "link_limit" and epoch - 1 < link.end_ms / EPOCH_MS <= epoch
+    }
+    decisive_beams = {
+        beam
+        for beam in beams
+        if beam[0] not in evicted_nodes and not carries_minimum(beam, current_grants, grants)
+    }
     if not decisive_beams:
         return beams
     return decisive_beams | {

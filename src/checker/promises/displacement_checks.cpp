@@ -56,10 +56,19 @@ bool carries_rate(BeamId beam, const auto& inside, const auto& outside,
   return span.rate_bps >= min_rate_bps;
 }
 
-void mark_immaterial_beams(const auto& previous_grants, const auto& grants,
-                           Displacement& displacement) {
+/// True if the terminal dropped its link to `node` for another one, with effect from `epoch`.
+bool is_evicted(const UserTimeline& user, AccessNodeId node, Epoch epoch) {
+  return std::ranges::any_of(user.records.links, [&](const LinkRecord& link) {
+    return link.access_node == node && link.end_reason == LinkEndReason::link_limit &&
+           round_up_to_epoch(link.end) == epoch;
+  });
+}
+
+void mark_immaterial_beams(const UserTimeline& user, const auto& previous_grants,
+                           const auto& grants, Displacement& displacement) {
   const auto is_decisive = [&](const LostBeam& lost) {
-    return !carries_rate(lost.beam, grants, previous_grants, displacement.min_rate_bps);
+    return !is_evicted(user, lost.beam.node, displacement.epochs.start) &&
+           !carries_rate(lost.beam, grants, previous_grants, displacement.min_rate_bps);
   };
   if (std::ranges::none_of(displacement.lost_beams, is_decisive)) return;
   for (LostBeam& lost : displacement.lost_beams) {
@@ -100,7 +109,7 @@ std::optional<Displacement> find_displacement(const UserTimeline& user, EpochSpa
          grant->version, grant->origin, find_grant_loss_cause(user, *grant, epoch),
          get_granted_unit_rate(*grant)});
   }
-  mark_immaterial_beams(same_grants.grants, user.get_working_grants(epoch), displacement);
+  mark_immaterial_beams(user, same_grants.grants, user.get_working_grants(epoch), displacement);
   return displacement;
 }
 

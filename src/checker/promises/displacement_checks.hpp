@@ -21,8 +21,8 @@ struct LostBeam {
   GrantOrigin origin{};
   OutageCause cause{};
   std::uint32_t unit_rate_bps = 0;
-  /// Another beam's loss alone cost the minimum. This one's alone would not have, and keeping it
-  /// would not have served the user.
+  /// Another beam's loss alone cost the minimum, and keeping this one would not have served the
+  /// user. Either its own loss alone would not have cost the minimum, or the terminal evicted it.
   bool is_immaterial = false;
 };
 
