@@ -68,6 +68,12 @@ void HostBundling::confirm_size(std::uint32_t ipv4_address, std::size_t size) {
   }
 }
 
+std::uint64_t HostBundling::read_drop_count() const {
+  std::uint64_t drop_count = 0;
+  for (const BundleForwarder& forwarder : forwarders_) drop_count += forwarder.read_drop_count();
+  return drop_count;
+}
+
 std::optional<BundleRoute> HostBundling::find_inbound_route(Endpoint destination) const {
   const bool is_local = destination.ipv4_address == launcher_.ipv4_address &&
                         destination.port != get_forwarder(launcher_.ipv4_address).port &&

@@ -38,6 +38,8 @@ class HostBundling {
   std::size_t get_confirmed_size(std::uint32_t ipv4_address) const {
     return confirmed_sizes_.at(ipv4_address);
   }
+  /// Returns the packets that were dropped before a forwarder read them.
+  std::uint64_t read_drop_count() const;
 
  private:
   Endpoint get_forwarder(std::uint32_t ipv4_address) const {

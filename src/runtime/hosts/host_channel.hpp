@@ -48,6 +48,9 @@ class HostChannel {
   /// Returns nothing if the host never answered.
   std::optional<ClockEstimate> get_clock_estimate(std::size_t host_index) const;
   bool has_bundling() const { return bundling_ != nullptr; }
+  std::uint64_t read_bundle_drop_count() const {
+    return bundling_ ? bundling_->read_drop_count() : 0;
+  }
   /// Returns 0 if the datagrams to that host are not bundled.
   std::size_t get_bundle_bytes(std::size_t host_index) const;
 

@@ -200,6 +200,8 @@ void Launcher::write_metrics() const {
                             {"registry", sums[to_index(Role::registry)]},
                             {"api_agents", sums[to_index(Role::api_agent)]},
                             {"launcher", {{"held_drops_total", held_datagrams_.get_drop_count()}}}};
+  if (host_channel_)
+    metrics["launcher"]["bundle_drops_total"] = host_channel_->read_bundle_drop_count();
   for (std::size_t index = 0; host_channel_ && index < deployment_.scenario.hosts.size(); ++index) {
     if (const std::optional<ClockEstimate>& estimate = host_channel_->get_clock_estimate(index)) {
       metrics["hosts"][deployment_.scenario.hosts[index].name] = {

@@ -10,8 +10,9 @@ namespace {
 
 constexpr Duration forwarding_interval = 1ms;
 constexpr int stop_check_interval_ms = 50;
-/// The datagrams of hundreds of processes wait for this thread.
-constexpr int forwarder_niceness = -10;
+/// The datagrams of all nodes wait for this thread, and it needs over half a CPU while 25 nodes are
+/// runnable on each. The scheduler gives it the weight of 87 nodes.
+constexpr int forwarder_niceness = -20;
 
 /// The incomplete bundle of each next hop.
 class OpenBundles {
@@ -59,7 +60,7 @@ class OpenBundles {
   boost::unordered_flat_map<std::pair<std::uint32_t, std::uint16_t>, OpenBundle> bundles_;
 };
 
-void forward_bundles(const std::stop_token& stop, UdpSocket input, OpenBundles bundles,
+void forward_bundles(const std::stop_token& stop, UdpSocket& input, OpenBundles bundles,
                      const BundleForwarder::RouteFunction& find_route) {
   // Fails without the privilege, which only costs latency under load.
   ::setpriority(PRIO_PROCESS, ::gettid(), forwarder_niceness);
@@ -87,7 +88,8 @@ void forward_bundles(const std::stop_token& stop, UdpSocket input, OpenBundles b
 
 BundleForwarder::BundleForwarder(FileDescriptor input, FileDescriptor output,
                                  RouteFunction find_route)
-    : thread_(forward_bundles, UdpSocket(std::move(input), max_bundle_bytes),
-              OpenBundles(std::move(output)), std::move(find_route)) {}
+    : input_(std::make_unique<UdpSocket>(std::move(input), max_bundle_bytes)),
+      thread_(forward_bundles, std::ref(*input_), OpenBundles(std::move(output)),
+              std::move(find_route)) {}
 
 }  // namespace skylease::runtime

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <thread>
 
@@ -23,7 +24,11 @@ class BundleForwarder {
 
   BundleForwarder(FileDescriptor input, FileDescriptor output, RouteFunction find_route);
 
+  /// Returns the packets that the kernel dropped because the thread was too far behind.
+  std::uint32_t read_drop_count() const { return input_->read_drop_count(); }
+
  private:
+  std::unique_ptr<UdpSocket> input_;
   std::jthread thread_;
 };
 
