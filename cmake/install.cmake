@@ -20,13 +20,13 @@ install(DIRECTORY clients/python/examples/ DESTINATION ${data_directory}/example
 set(header_directory ${CMAKE_INSTALL_INCLUDEDIR}/skylease)
 set_property(TARGET skylease_options PROPERTY EXPORT_NAME options)
 install(TARGETS skylease_options EXPORT skylease-targets INCLUDES DESTINATION ${header_directory})
-foreach(module core orbit protocol radio terminal topology)
+foreach(module core customer orbit protocol radio rpc terminal terminal_transport topology)
   set_property(TARGET skylease_${module} PROPERTY EXPORT_NAME ${module})
   install(TARGETS skylease_${module} EXPORT skylease-targets)
   install(DIRECTORY src/${module} DESTINATION ${header_directory} FILES_MATCHING PATTERN *.hpp)
+  install(DIRECTORY ${PROJECT_BINARY_DIR}/generated/${module} DESTINATION ${header_directory}
+    OPTIONAL FILES_MATCHING PATTERN *.h)
 endforeach()
-install(DIRECTORY ${PROJECT_BINARY_DIR}/generated/protocol ${PROJECT_BINARY_DIR}/generated/terminal
-  DESTINATION ${header_directory} FILES_MATCHING PATTERN *.h)
 
 set(config_directory ${CMAKE_INSTALL_LIBDIR}/cmake/skylease)
 write_basic_package_version_file(skylease-config-version.cmake COMPATIBILITY SameMinorVersion)

@@ -1,4 +1,4 @@
-# Read by find_package(skylease). Defines skylease::terminal.
+# Read by find_package(skylease). Defines skylease::terminal and skylease::terminal_transport.
 include(CMakeFindDependencyMacro)
 find_dependency(Boost 1.81)
 find_dependency(fmt)

@@ -1,88 +1,46 @@
-// One terminal under one ground cell requests a minimum rate. The example supplies the two
-// interfaces that the library needs, and prints the requests instead of transmitting them.
+// Runs the terminals of an enrolled outside host against a cluster, and prints the rate that each
+// is granted in every epoch. Usage: terminal_example ENROLMENT_FILE
 #include <fmt/core.h>
 
-#include "core/random.hpp"
-#include "protocol/rows.hpp"
-#include "terminal/terminal_group.hpp"
-#include "topology/network_builder.hpp"
+#include "model_radio.hpp"
 
 using namespace skylease;
 
 namespace {
 
-const Vec3 site = to_position({41.15, -8.61});
-constexpr AccessNodeId cell{0};
-
-/// A modem driver would return its measurements here.
-class ConstantRadio : public terminal::Radio {
- public:
-  void set_epoch(Epoch epoch) override { epoch_ = epoch; }
-  terminal::Observation get_observation(UserId) override {
-    return {.position = site, .tile = get_tile(site), .expiry_epoch = epoch_ + 10};
+/// A modem would instead tune its receiver to the units of each link.
+void print_grants(terminal::TerminalGroup& terminals, const Network& network, UserId user,
+                  Epoch epoch) {
+  std::uint64_t rate_bps = 0;
+  std::string names;
+  for (const terminal::Link& link : terminals.get_terminal(user).links) {
+    if (!link.held || !link.has_units() || terminals.get_expiry_epoch(link) <= epoch) continue;
+    names += " " + get_node_name(network, to_address(link.node));
+    // A protection copy repeats the bits of the other links.
+    const std::uint64_t link_bps = terminal::get_rate_bps(link.grant);
+    rate_bps = link.grant.origin == GrantOrigin::protection ? std::max(rate_bps, link_bps)
+                                                            : rate_bps + link_bps;
   }
-  BeamMask get_beams(UserId, AccessNodeId, Epoch) override { return to_beam_mask(0); }
-  Cqi get_cqi(UserId, AccessNodeId, BeamMask, Epoch) override { return max_cqi; }
-  std::vector<AccessNodeId> find_candidate_nodes(UserId) override { return {cell}; }
-
- private:
-  Epoch epoch_ = 0;
-};
-
-class DiscardingSink : public RecordSink {
-  void add_record(const AdmissionRecord&) override {}
-  void add_record(const DemandRecord&) override {}
-  void add_record(const LinkRecord&) override {}
-  void add_record(const GrantRecord&) override {}
-  void add_record(const PlanRecord&) override {}
-  void add_record(const EpochRecord&) override {}
-  void add_record(const GeneratorLagRecord&) override {}
-  void add_record(const ExternalRecord&) override {}
-};
-
-/// A runtime would read a real clock and write to a socket.
-class PrintingContext : public NodeContext {
- public:
-  Time get_time() override { return now; }
-  Time get_record_time() override { return now; }
-  void submit_write(DiskWrite) override {}
-  std::uint64_t draw_random() override { return random_.draw_bits(); }
-  RecordSink& get_history() override { return history_; }
-
-  void send_message(const Envelope& envelope, std::string_view payload) override {
-    wire::Message message;
-    wire::UplinkBatch batch;
-    message.ParseFromArray(payload.data(), static_cast<int>(payload.size()));
-    batch.ParseFromString(message.uplink().batch());
-    const auto requests = decode_rows<AdmissionRequest>(batch.requests());
-    for (const AdmissionRequest& request : requests.value()) {
-      fmt::print("{:.2f} s: request for {} bit/s through access node {}\n", to_seconds(now),
-                 request.terms.min_rate_bps, envelope.destination.index);
-    }
-  }
-
-  Time now{};
-
- private:
-  Random random_{1};
-  DiscardingSink history_;
-};
+  fmt::print("epoch {} user {}: {} bit/s{}\n", epoch, to_index(user), rate_bps, names);
+}
 
 }  // namespace
 
-int main() {
-  const Network network = build_network({.cells = {{"porto", site}},
-                                         .gateways = {{"porto", "west", site}},
-                                         .subscribers = {{get_tile(site), 1}}},
-                                        {});
-  ConstantRadio radio;
-  PrintingContext context;
-  terminal::TerminalGroup group(network, radio, {to_address(TerminalHostId{0})}, context);
-  group.request_admission(UserId{0}, {.min_rate_bps = 256'000});
-
-  // Received datagrams would go to group.handle_message. Without an answer, the request repeats.
-  while (group.get_next_timer() < 2s) {
-    context.now = std::max(context.now, group.get_next_timer());
-    group.handle_timer();
+int main(int argc, char** argv) try {
+  if (argc != 2) throw std::runtime_error("usage: terminal_example ENROLMENT_FILE");
+  terminal::OutsideHost host(terminal::read_enrolment(argv[1]), 10s);
+  ModelRadio radio(host);
+  host.start_terminals(radio);
+  while (true) {
+    // The maps for an epoch have arrived by its start.
+    const Epoch epoch = get_epoch(host.get_time()) + 1;
+    host.run_until(get_epoch_start(epoch));
+    for (const auto& [user, row] : host.get_customers()) {
+      if (!row.is_deleted()) print_grants(host.get_terminals(), host.get_network(), user, epoch);
+    }
+    std::fflush(stdout);
   }
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  return 2;
 }

@@ -15,6 +15,7 @@
 #include "access_node/interruption_monitor.hpp"
 #include "access_node/map_advance.hpp"
 #include "access_node/region_session.hpp"
+#include "access_node/schedule_log.hpp"
 #include "core/random.hpp"
 #include "core/timing.hpp"
 
@@ -128,6 +129,9 @@ class AccessNode final : public Node, public BeamInspector {
     if (!shared_.serving) return {};
     return shared_.links.get_placement().list_grants(beam);
   }
+  std::string read_schedule(const std::string& serialized_query) override {
+    return schedules_.answer_query(serialized_query, next_epoch_.value_or(get_due_epoch() + 1));
+  }
   int get_occupied_unit_count(BeamIndex beam) const override {
     return shared_.links.get_placement().get_occupied_unit_count(beam);
   }
@@ -192,7 +196,9 @@ class AccessNode final : public Node, public BeamInspector {
             : shared_.links.place_epoch(epoch, get_max_renewal_epochs(tunables_, earliness));
 
     update_interruptions();
-    announcer_.announce_epoch(epoch, lead, mode_, changes, groups_.take_grants(changes));
+    const std::vector<GroupGrant> turns = groups_.take_grants(changes);
+    announcer_.announce_epoch(epoch, lead, mode_, changes, turns);
+    schedules_.add_epoch(epoch, shared_.serving ? &shared_.links.get_placement() : nullptr, turns);
     for (const FloorTable::Entry& entry : shared_.links.get_floors().list_prevailing_floors()) {
       self_.context.get_history().add_record(
           FloorRecord{epoch, entry.rank.user, self_.id, entry.held.unit_count, entry.held.beam,
@@ -478,6 +484,7 @@ class AccessNode final : public Node, public BeamInspector {
   std::set<TerminalHostId> silent_hosts_;  ///< Their floors are demoted.
   std::map<RegionId, RegionSession> sessions_;
   Announcer announcer_;
+  ScheduleLog schedules_;
   Epoch last_epoch_ = no_epoch;  ///< Of the last maps since the clock stepped.
   /// The epoch of the next maps. Absent while the node sleeps.
   std::optional<Epoch> next_epoch_;

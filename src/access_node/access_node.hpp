@@ -21,6 +21,8 @@ class BeamInspector {
   virtual bool is_isolated() const = 0;
   /// Returns the grants that have units on `beam`.
   virtual std::vector<Grant> list_grants(BeamIndex beam) const = 0;
+  /// See `ScheduleLog::answer_query`.
+  virtual std::string read_schedule(const std::string& serialized_query) = 0;
   /// Returns the number of units that are granted or in quarantine.
   virtual int get_occupied_unit_count(BeamIndex beam) const = 0;
 };

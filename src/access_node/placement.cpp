@@ -202,10 +202,10 @@ Grant Placement::get_grant(UserId user) const {
   return grant;
 }
 
-std::vector<Grant> Placement::list_grants(BeamIndex beam) const {
+std::vector<Grant> Placement::list_grants(std::optional<BeamIndex> beam) const {
   std::vector<Grant> grants;
   for (const auto& [user, link] : links_) {
-    if (link.beam != beam || link.share_index == no_share) continue;
+    if ((beam && link.beam != beam) || link.share_index == no_share) continue;
     if (Grant grant = get_grant(user); !grant.ranges.empty()) grants.push_back(std::move(grant));
   }
   return grants;

@@ -73,8 +73,8 @@ class Placement {
   std::uint8_t get_renewal_epochs(UserId user) const { return links_.at(user).renewal_epochs; }
   /// Returns every link as an addition, in ascending order of users.
   std::vector<GrantChange> list_links() const;
-  /// Returns the grants that have units on `beam`.
-  std::vector<Grant> list_grants(BeamIndex beam) const;
+  /// Returns the grants that have units on `beam`, or on any.
+  std::vector<Grant> list_grants(std::optional<BeamIndex> beam) const;
   int get_occupied_unit_count(BeamIndex beam) const {
     return beams_[beam] ? beams_[beam]->allocator.get_occupied_unit_count() : 0;
   }

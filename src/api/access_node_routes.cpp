@@ -1,4 +1,5 @@
 #include "api/routes.hpp"
+#include "api/schedule_poller.hpp"
 #include "history/enum_names.hpp"
 
 namespace skylease::api {
@@ -67,12 +68,20 @@ HttpResponse get_beam(ClusterView& view, const RouteRequest& request) {
        {"origins", std::move(origins)}});
 }
 
+HttpResponse stream_schedules(ClusterView& view, const RouteRequest& request) {
+  const auto node = to_id<AccessNodeId>(
+      request.get_index("access_node", view.get_network().get_access_node_count()));
+  return open_event_stream(view, request.permission, SchedulePoller(view, node));
+}
+
 }  // namespace
 
 void add_access_node_routes(Router& router, ClusterView& view) {
   add_cached_route(router, "/v1/access-nodes", 500ms, [&view] { return list_access_nodes(view); });
   router.add_route("GET", "/v1/access-nodes/{access_node}/beams/{beam}",
                    std::bind_front(get_beam, std::ref(view)));
+  router.add_route("GET", "/v1/access-nodes/{access_node}/schedule",
+                   std::bind_front(stream_schedules, std::ref(view)));
 }
 
 }  // namespace skylease::api

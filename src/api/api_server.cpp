@@ -59,6 +59,7 @@ struct Service {
     }
     add_fault_routes(router, view, is_lasting_host ? directory : fs::path());
     add_session_routes(router, view, tokens, verdict);
+    add_outside_host_routes(router, view, directory);
     add_usage_routes(router, view, directory);
     add_terminal_routes(router, view, terminal_workers);
   }

@@ -16,6 +16,8 @@ constexpr Duration refresh_timeout = 200ms;
 constexpr Duration host_query_interval = 1ms;
 /// An access node visits all of its links to answer.
 constexpr Duration beam_query_interval = 50ms;
+/// A node builds each schedule once, however many streams read it.
+constexpr Duration schedule_query_interval = 2ms;
 constexpr Duration query_timeout = 3s;
 
 wire::NodeQuery make_load_query() {
@@ -177,6 +179,15 @@ wire::NodeAnswer ClusterView::query_beam(AccessNodeId node, BeamIndex beam) {
   query.set_beam(beam);
   pace_query(to_address(node), beam_query_interval);
   return query_node(to_address(node), query, query_timeout);
+}
+
+std::string ClusterView::query_schedule(AccessNodeId node, std::string serialized_query) {
+  wire::NodeQuery query;
+  query.set_schedule(std::move(serialized_query));
+  pace_query(to_address(node), schedule_query_interval);
+  const wire::NodeAnswer answer = query_node(to_address(node), query, query_timeout);
+  if (answer.has_schedule()) return answer.schedule();
+  throw runtime::UnavailableError("the access node runs an earlier release, without schedules");
 }
 
 void ClusterView::pace_query(NodeAddress node, Duration interval) {

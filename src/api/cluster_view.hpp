@@ -80,6 +80,7 @@ class ClusterView {
   // These throw runtime::UnavailableError if the node does not answer.
   wire::HostAnswer query_host(const wire::HostQuery& query);
   wire::UserSnapshot read_user(UserId user);
+  std::string query_schedule(AccessNodeId node, std::string serialized_query);
   wire::NodeAnswer query_beam(AccessNodeId node, BeamIndex beam);
 
  private:

@@ -249,6 +249,47 @@ paths:
                   expiry: {type: string, format: date-time, description: By the wall clock}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/outside-hosts:
+    post:
+      operationId: enrolOutsideHost
+      summary: Make a customer host that never had a terminal the relay of a program outside the cluster
+      description: 409 if there is no such host.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/EnrolmentRequest"}}}
+      responses:
+        "201":
+          description: The file that the outside host reads. Only this response has the key
+          content: {application/json: {schema: {$ref: "#/components/schemas/Enrolment"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/outside-hosts/{host}:
+    parameters: [{name: host, in: path, required: true, schema: {type: integer, minimum: 0}}]
+    put:
+      operationId: renewEnrolment
+      summary: Replace the key and the address of an outside host, which disconnects its program
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/EnrolmentRequest"}}}
+      responses:
+        "200":
+          description: The file that the outside host reads. Only this response has the key
+          content: {application/json: {schema: {$ref: "#/components/schemas/Enrolment"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/access-nodes/{access_node}/schedule:
+    parameters: [{name: access_node, in: path, required: true, schema: {type: integer, minimum: 0}}]
+    get:
+      operationId: streamSchedules
+      summary: Stream the granted units of all beams, for every epoch
+      responses:
+        "200":
+          description: >-
+            One line per epoch, from the next maps on. Empty lines are heartbeats. The last line is an
+            Error, also if an epoch would be missing because the client is over 5 s behind.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Schedule"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/session:
     get:
       operationId: getSession
@@ -618,6 +659,7 @@ components:
         fleet: {$ref: "#/components/schemas/Label"}
         demand_bps: {$ref: "#/components/schemas/Rate"}
         admission: {$ref: "#/components/schemas/Terms"}
+        outside_host: {type: integer, description: An enrolled host. Excludes population}
         population:
           description: By default the first pool until it is used up, then the customers
           type: string
@@ -753,6 +795,37 @@ components:
               downlink_bytes: {type: integer, format: int64}
               uplink_bytes: {type: integer, format: int64}
 
+    EnrolmentRequest:
+      type: object
+      required: [address]
+      additionalProperties: false
+      properties:
+        address: {type: string, description: "Where the cluster sends the program's datagrams, as IPV4:PORT"}
+
+    Enrolment:
+      type: object
+      required: [version, host, key, address, relays]
+      properties:
+        version: {type: integer}
+        host: {type: integer, description: The outside_host of its terminals}
+        key: {type: string}
+        address: {type: string}
+        relays: {type: array, items: {type: string}}
+
+    Schedule:
+      description: The arrays are columns with one element per unit range
+      type: object
+      required: [epoch, is_serving, users, beams, first_units, unit_counts, cqis, origins]
+      properties:
+        epoch: {type: integer, format: int64}
+        is_serving: {type: boolean, description: False if the node was idle or renewed no grant}
+        users: {$ref: "#/components/schemas/Integers"}
+        beams: {$ref: "#/components/schemas/Integers"}
+        first_units: {$ref: "#/components/schemas/Integers"}
+        unit_counts: {$ref: "#/components/schemas/Integers"}
+        cqis: {$ref: "#/components/schemas/Integers"}
+        origins: {type: array, items: {$ref: "#/components/schemas/Origin"}}
+
     Verdict:
       description: Null before the end, and if the run ended with an error
       type: object
@@ -848,7 +921,7 @@ components:
       description: The latest grant version of a link. A standby or an expired grant has no ranges
       type: object
       required: [access_node, name, beam, cqi, version, region, term, origin, rate_bps, expiry_s,
-                 ranges]
+                 delay_ms, ranges]
       properties:
         access_node: {type: integer}
         name: {type: string}
@@ -861,6 +934,10 @@ components:
         rate_bps: {$ref: "#/components/schemas/Rate"}
         expiry_s:
           description: When the ranges end unless a grant map renews them. Null without ranges
+          type: number
+          nullable: true
+        delay_ms:
+          description: The one-way propagation delay between the terminal and the access node at time_s
           type: number
           nullable: true
         ranges:
@@ -1099,7 +1176,7 @@ components:
             properties:
               state: {type: string, enum: [up, down, not_started]}
               is_isolated:
-                description: The node is up, and its probes reach no gateway. A node without work sends none
+                description: The node is up, and its probes or an injected cut show that it reaches no gateway
                 type: boolean
               link_count: {type: integer}
               max_beam_load: {type: number, minimum: 0, maximum: 1}

@@ -18,6 +18,8 @@ void add_listing_routes(Router& router, ClusterView& view);
 void add_fault_routes(Router& router, ClusterView& view,
                       const std::filesystem::path& state_directory);
 void add_metrics_routes(Router& router, ClusterView& view);
+void add_outside_host_routes(Router& router, ClusterView& view,
+                             const std::filesystem::path& directory);
 /// `verdict` is null for `up`.
 void add_session_routes(Router& router, ClusterView& view, const TokenStore& tokens,
                         RunVerdict* verdict);

@@ -121,7 +121,7 @@ KeyList list_setting_keys(KeyList other_keys) {
 }
 
 wire::TerminalChange read_creation(const Deployment& deployment, const TableReader& body) {
-  body.check_keys(list_setting_keys({"population"}));
+  body.check_keys(list_setting_keys({"outside_host", "population"}));
   body.require_keys({"lat_deg", "lon_deg"});
   const Population& population = find_external_population(deployment.world, body);
   wire::TerminalChange change;
@@ -130,6 +130,20 @@ wire::TerminalChange read_creation(const Deployment& deployment, const TableRead
     interval.set_first_user(candidate.first_user);
     interval.set_end_user(candidate.get_end_user());
   };
+  if (body.has_key("outside_host")) {
+    body.forbid_keys({"population"}, "cannot be combined with outside_host");
+    const Network& network = deployment.network;
+    const auto host =
+        *body.read_integer("outside_host", {0, network.get_terminal_host_count() - 1.0});
+    if (host < network.get_first_customer_host())
+      body.reject_key("outside_host", "is not enrolled");
+    change.mutable_creation()->set_is_outside(true);
+    wire::UserInterval& interval = *change.mutable_creation()->add_populations();
+    interval.set_first_user(network.get_first_user(host));
+    interval.set_end_user(network.get_first_user(host + 1));
+    read_settings(deployment, population.spec, body, change);
+    return change;
+  }
   add_population(population);
   // By default, the customers follow the first pool.
   const Population& last = deployment.world.get_populations().back();

@@ -2,15 +2,33 @@
 
 #include <fmt/format.h>
 
+#include "customer/positions.hpp"
 #include "customer/terminal_states.hpp"
 #include "deployment/nodes.hpp"
 #include "history/enum_names.hpp"
 #include "radio/link_budget.hpp"
+#include "topology/beams.hpp"
 
 namespace skylease::api {
 namespace {
 
-Json describe_link(const Network& network, const wire::LinkSnapshot& link) {
+/// Returns the one-way propagation delay to the microsecond, or null without an orbit.
+Json describe_delay_ms(const Network& network, AccessNodeId node,
+                       const wire::UserSnapshot& snapshot) {
+  constexpr double light_km_per_us = 0.299792458;
+  std::optional<Vec3> position;
+  if (!network.is_satellite(node)) {
+    position = network.get_cell(node).position;
+  } else if (const auto frame = compute_orbit_frame(network, node, Time(snapshot.time_us()))) {
+    position = frame->position;
+  }
+  if (!position) return {};
+  const Vec3 offset = *position - to_position(customer::to_lat_lon(snapshot.position()));
+  return std::round(std::sqrt(dot(offset, offset)) / light_km_per_us) / 1000;
+}
+
+Json describe_link(const Network& network, const wire::LinkSnapshot& link,
+                   const wire::UserSnapshot& snapshot) {
   Json ranges = Json::array();
   std::uint64_t unit_count = 0;
   for (int index = 0; index < link.first_units_size(); ++index) {
@@ -18,19 +36,21 @@ Json describe_link(const Network& network, const wire::LinkSnapshot& link) {
         {{"first_unit", link.first_units(index)}, {"unit_count", link.unit_counts(index)}});
     unit_count += link.unit_counts(index);
   }
-  return {{"access_node", link.access_node()},
-          {"name", get_node_name(network, {Role::access_node, link.access_node()})},
-          {"beam", link.beam()},
-          {"cqi", link.cqi()},
-          {"version", link.version()},
-          {"region", link.region()},
-          {"term", link.term()},
-          {"origin", history::get_name(to_id<GrantOrigin>(link.origin()))},
-          {"rate_bps",
-           unit_count * get_unit_rate_bps(link.cqi(), network.get_bandwidth(to_id<AccessNodeId>(
-                                                          link.access_node())))},
-          {"expiry_s", link.has_expiry_us() ? Json(to_seconds(Time(link.expiry_us()))) : Json()},
-          {"ranges", std::move(ranges)}};
+  return {
+      {"access_node", link.access_node()},
+      {"name", get_node_name(network, {Role::access_node, link.access_node()})},
+      {"beam", link.beam()},
+      {"cqi", link.cqi()},
+      {"version", link.version()},
+      {"region", link.region()},
+      {"term", link.term()},
+      {"origin", history::get_name(to_id<GrantOrigin>(link.origin()))},
+      {"rate_bps",
+       unit_count * get_unit_rate_bps(link.cqi(), network.get_bandwidth(
+                                                      to_id<AccessNodeId>(link.access_node())))},
+      {"expiry_s", link.has_expiry_us() ? Json(to_seconds(Time(link.expiry_us()))) : Json()},
+      {"delay_ms", describe_delay_ms(network, to_id<AccessNodeId>(link.access_node()), snapshot)},
+      {"ranges", std::move(ranges)}};
 }
 
 Json describe_reason(std::uint32_t reason) {
@@ -74,7 +94,7 @@ Json describe_terminal(ClusterView& view, const wire::UserSnapshot& snapshot) {
   for (const wire::LinkSnapshot& link : snapshot.links()) {
     // The terminal's machine can have loaded a newer network.
     if (link.access_node() < deployment.network.get_access_node_count())
-      links.push_back(describe_link(deployment.network, link));
+      links.push_back(describe_link(deployment.network, link, snapshot));
   }
   return {
       {"time_s", to_seconds(Time(snapshot.time_us()))},

@@ -136,6 +136,11 @@ Outcome CustomerTable::apply_change(const wire::ChangeOperation& operation, Time
   const wire::TerminalChange& change = operation.change();
   wire::Customer row;
   const Outcome outcome = find_target(operation, row);
+  if (change.has_enrolment() && outcome.kind == Kind::applied) {
+    if (!change.has_creation() && !row.has_enrolment()) return {Kind::absent, outcome.user};
+    *row.mutable_enrolment() = change.enrolment();
+    if (row.is_deleted()) commit_row(row);
+  }
   if (outcome.kind != Kind::applied || row.is_deleted()) return outcome;
   const std::string previous_name = row.name();
   if (change.has_name() && change.name() != row.name()) {

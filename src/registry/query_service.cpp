@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <memory>
+#include <ranges>
 
 #include "customer/positions.hpp"
 #include "customer/snapshots.hpp"
@@ -73,6 +74,8 @@ void QueryService::commit_changes(const rpc::Ticket& ticket, const wire::Termina
         change.has_creation() ? &pending_creation_counts_[operation.change().range_first_user()]
                               : nullptr;
     if (creation_count) ++*creation_count;
+    if (creation_count && change.has_enrolment())
+      enrolled_ranges_.insert(operation.change().range_first_user());
     ++call->pending_count;
     proposals_.propose_operation(std::move(operation),
                                  [=, this, name = change.name()](Outcome outcome) {
@@ -119,7 +122,7 @@ QueryService::OperationOrError QueryService::prepare_change(const wire::Terminal
                                           get_epoch(environment_.get_time())));
   }
   if (change.has_creation()) {
-    auto range = choose_range(change.creation());
+    auto range = change.has_enrolment() ? choose_unused_range() : choose_range(change.creation());
     if (auto* const error = std::get_if<HostAnswer>(&range)) return std::move(*error);
     operation.set_range_first_user(std::get<std::uint32_t>(range));
   } else if (!environment_.table.find_range(change.user())) {
@@ -157,6 +160,10 @@ std::variant<std::uint32_t, HostAnswer> QueryService::choose_range(
     for (auto entry = ranges.lower_bound(population.first_user());
          entry != ranges.end() && entry->first < population.end_user(); ++entry) {
       const auto& [first_user, range] = *entry;
+      if (is_enrolled(range) != creation.is_outside()) {
+        used_count += range.end_user() - first_user;
+        continue;
+      }
       used_count += range.next_user() - first_user;
       const std::uint32_t next_user = range.next_user() + pending_creation_counts_[first_user];
       if (next_user >= range.end_user() ||
@@ -172,6 +179,9 @@ std::variant<std::uint32_t, HostAnswer> QueryService::choose_range(
     identifier_count += population.end_user() - population.first_user();
     are_all_used &= used_count == population.end_user() - population.first_user();
   }
+  if (are_all_used && creation.is_outside())
+    return make_error(HostAnswer::CONFLICT,
+                      "outside_host is not enrolled, or has no free identifier");
   if (are_all_used) {
     return make_error(HostAnswer::CONFLICT,
                       fmt::format("all {} identifiers of the population are used; "
@@ -180,6 +190,30 @@ std::variant<std::uint32_t, HostAnswer> QueryService::choose_range(
   }
   return make_error(HostAnswer::UNAVAILABLE,
                     "no terminal host with a free identifier answers the registry and is imported");
+}
+
+bool QueryService::is_enrolled(const wire::IdentifierRange& range) {
+  const auto row = environment_.find_row(to_id<UserId>(range.first_user()));
+  if (row) return row->has_enrolment();
+  return enrolled_ranges_.contains(range.first_user()) &&
+         pending_creation_counts_[range.first_user()] > 0;
+}
+
+std::variant<std::uint32_t, HostAnswer> QueryService::choose_unused_range() {
+  const Network& network = environment_.network;
+  std::uint32_t range_count = 0;
+  for (const auto& [first_user, range] : environment_.table.get_ranges() | std::views::reverse) {
+    if (first_user < network.user_count) break;
+    ++range_count;
+    if (range.next_user() == first_user && pending_creation_counts_[first_user] == 0)
+      return first_user;
+  }
+  if (range_count < network.customer_host_count)
+    return make_error(HostAnswer::UNAVAILABLE, "the registry has not imported all customer hosts");
+  return make_error(HostAnswer::CONFLICT,
+                    fmt::format("all {} customer hosts have had terminals or are enrolled; raise "
+                                "--customer-hosts, and enrol before creating further terminals",
+                                range_count));
 }
 
 bool QueryService::try_take_tokens(const wire::ChangeOperation& operation) {

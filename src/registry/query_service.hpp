@@ -30,6 +30,10 @@ class QueryService {
   /// Returns the first user of the range.
   std::variant<std::uint32_t, wire::HostAnswer> choose_range(
       const wire::TerminalCreation& creation);
+  /// The same for an enrolment, which needs a customer host without any row.
+  std::variant<std::uint32_t, wire::HostAnswer> choose_unused_range();
+  /// Includes an enrolment that is not committed yet.
+  bool is_enrolled(const wire::IdentifierRange& range);
   /// Returns false if the change would start a 2 s or 5 s deadline that its host cannot meet.
   bool try_take_tokens(const wire::ChangeOperation& operation);
   wire::HostAnswer describe_outcome(const std::string& name, Outcome outcome) const;
@@ -43,6 +47,7 @@ class QueryService {
   ProposalQueue& proposals_;
   HostFeed& feed_;
   std::map<std::uint32_t, std::uint32_t> pending_creation_counts_;  ///< By a range's first user.
+  std::set<std::uint32_t> enrolled_ranges_;  ///< The first users of proposed enrolments.
   std::map<TerminalHostId, TokenBucket> change_tokens_;
 };
 

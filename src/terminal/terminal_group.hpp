@@ -122,6 +122,12 @@ class TerminalGroup : public Node {
   /// Records that the links end when their grants expire. No other call may follow.
   void record_takeover();
 
+  // These are for the relay of an outside host, which transmits in place of this group.
+  void set_muted(bool is_muted) { sender_.set_muted(is_muted); }
+  void forward_message(AccessNodeId node, const wire::Message& message) {
+    sender_.forward_message(node, message);
+  }
+
   /// Records the held links and grants as if the recording ended here, and changes no state.
   void record_closing_rows();
   /// Records each user's admission state and demand, for a recording that starts here.

@@ -1,2 +1,2 @@
 skylease_add_library(terminal_host
-  skylease_customer skylease_rpc skylease_storage skylease_terminal skylease_world fmt::fmt)
+  skylease_customer skylease_rpc skylease_storage skylease_terminal_transport skylease_world fmt::fmt)

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "core/outside_datagrams.hpp"
 #include "terminal/terminal_group.hpp"
 #include "terminal_host/load_generator.hpp"
+#include "terminal_host/outside_relay.hpp"
 #include "terminal_host/query_responder.hpp"
 #include "terminal_host/terminal_log.hpp"
 #include "terminal_host/terminal_store.hpp"
@@ -110,7 +112,8 @@ struct TerminalHost::Components {
   terminal_host::TerminalLister lister;
   terminal_host::QueryResponder responder;
   terminal_host::UsageMeter meter;
-  std::optional<Time> catch_up_start;  ///< Set while the radios are off.
+  std::optional<terminal_host::OutsideRelay> relay;  ///< Only while an enrolled host serves.
+  std::optional<Time> catch_up_start;                ///< Set while the radios are off.
   Time next_cleanup_time = context.get_time();
 };
 
@@ -153,12 +156,16 @@ TerminalHost::TerminalHost(const Network& network, const World& world, const Nod
 TerminalHost::~TerminalHost() = default;
 
 void TerminalHost::handle_message(const Envelope& envelope, std::string_view payload) {
-  if (envelope.source.role == Role::registry || envelope.source.role == Role::api_agent) {
+  if (envelope.source == outside_address) {
+    if (components_->relay) components_->relay->handle_datagram(payload);
+  } else if (envelope.source.role == Role::registry || envelope.source.role == Role::api_agent) {
     instance_->endpoint.handle_message(envelope.source, payload);
     follow_assignment();
     resume_if_due();
     components_->responder.answer_waiting_queries();
   } else if (instance_->assignments.filter_message(envelope.source, payload)) {
+    if (components_->relay)
+      components_->relay->forward_downlink(to_id<AccessNodeId>(envelope.source.index), payload);
     components_->terminals.handle_message(envelope, payload);
   } else {
     follow_assignment();
@@ -193,6 +200,23 @@ void TerminalHost::handle_row(wire::Customer row) {
     host.external_terminals.apply_row(std::move(row));
   }
   host.lister.mark_changed(user, has_left_fleet || (host.catch_up_start && !previous));
+  if (user == host.users.get_user(0)) update_relay();
+  if (host.relay) host.relay->mark_changed(user);
+}
+
+void TerminalHost::update_relay() {
+  Components& host = *components_;
+  const std::optional<Assignment> assignment = instance_->assignments.get_served_assignment();
+  const auto row = host.cache.get_rows().find_row(host.users.get_user(0));
+  if (!assignment || !row || !row->has_enrolment() ||
+      (host.relay && host.relay->get_enrolment().key() == row->enrolment().key())) {
+    return;
+  }
+  host.relay.emplace(
+      terminal_host::OutsideRelay::Environment{host.network, host.context,
+                                               instance_->options.address, *assignment,
+                                               host.cache.get_rows(), host.terminals, host.radio},
+      row->enrolment());
 }
 
 void TerminalHost::resume_if_due() {
@@ -216,6 +240,7 @@ void TerminalHost::start_terminals(Assignment assignment, Time process_start, Ti
   host.generator.assume_earlier_requests();
   host.external_terminals.start_terminals(process_start, /*is_takeover=*/assignment > 0);
   host.meter.start_tenure(assignment, downtime_start);
+  update_relay();
 }
 
 void TerminalHost::follow_assignment() {
@@ -280,6 +305,7 @@ void TerminalHost::handle_timer() {
       host.registry->send_request({.request = {.report = {.user = user}, .sequence = sequence}});
   }
   host.meter.handle_timer();
+  if (host.relay) host.relay->handle_timer();
   host.external_terminals.free_deleted_terminals();
 }
 
@@ -303,6 +329,7 @@ void TerminalHost::set_draining(bool is_draining) { instance_->is_draining = is_
 void TerminalHost::handle_network_change() {
   components_->radio.handle_network_change();
   components_->terminals.handle_network_change();
+  if (components_->relay) components_->relay->handle_network_change();
 }
 
 void TerminalHost::handle_stop() {
@@ -314,6 +341,7 @@ void TerminalHost::handle_stop() {
 Metrics TerminalHost::get_metrics() const {
   Metrics metrics = components_->terminals.get_metrics();
   metrics["catching_up"] = components_->catch_up_start && instance_->assignment;
+  if (components_->relay) components_->relay->add_metrics(metrics);
   if (instance_->initial_world) {
     metrics["standby"] = !instance_->assignment;
     metrics["assignment"] = static_cast<double>(instance_->assignments.get_started_assignment());

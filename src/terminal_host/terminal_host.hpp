@@ -61,6 +61,8 @@ class TerminalHost : public Node {
   void resume_if_due();
   void start_terminals(Assignment assignment, Time process_start, Time downtime_start);
   wire::HostAnswer read_usage(const std::string& serialized_query);
+  /// Starts, replaces or keeps the relay, as the host's enrolment requires.
+  void update_relay();
   void follow_assignment();
   /// Frees all terminals, and keeps the rows.
   void replace_components();

@@ -86,6 +86,8 @@ def test_every_operation_answers_as_described(cluster, description):
     deletion = ("DELETE", "/v1/terminals/{user}")
     operations[deletion] = operations.pop(deletion)  # The others need the terminal.
     for (method, template), operation in operations.items():
+        if template.startswith("/v1/outside-hosts"):
+            continue  # They need customer hosts; see test_outside_hosts.py.
         operation = resolve_strictly(operation, description)
         path = template.format(user=terminal.user, access_node=link.access_node, beam=link.beam,
                                fleet="all")
@@ -110,7 +112,7 @@ def test_every_route_needs_the_token(cluster, description):
     values = ["Bearer ", "Bearer " + "0" * 32, f"Bearer {cluster.token}0", cluster.token]
     assert cluster.send_request("GET", "/healthz", headers={}) == (200, '{"status":"ok"}\n')
     for method, path in list_operations(description).keys() - {("GET", "/healthz")}:
-        path = path.format(user=0, access_node=0, beam=0, fleet="all")
+        path = path.format(host=0, user=0, access_node=0, beam=0, fleet="all")
         for headers in [{}, *({"Authorization": value} for value in values)]:
             assert cluster.send_request(method, path, headers=headers)[0] == 401
 
@@ -184,7 +186,7 @@ def test_bad_request_gets_a_json_error(cluster, route, body, expected_status, ex
 
 def test_every_route_refuses_an_unknown_query_parameter(cluster, description):
     for method, path in list_operations(description):
-        path = path.format(user=0, access_node=0, beam=0, fleet="all")
+        path = path.format(host=0, user=0, access_node=0, beam=0, fleet="all")
         status, text = cluster.send_request(method, f"{path}?dry_run=true")
         assert status == 400 and "query parameter dry_run" in text
 

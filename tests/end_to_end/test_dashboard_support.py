@@ -59,7 +59,10 @@ def test_search_leads_to_the_position_rate_and_outages_of_a_customer(dashboard):
     wait_until(lambda: page.execute_script(COUNT_WARNING_PIXELS) > 10)
     wait_for_text(page, "outages", r"2025-01-01 00:0\d:\d\d\.\d [\d.]+ s .* \(gateway_loss\)")
     wait_for_text(page, "customer-usage", r"^Availability \d\d\.\d+% · [\d.]+ s of outages")
-    cluster.run_command("fault", "heal", link.name)
+    idle_name = client.transport.send_request("GET", "/v1/network")["access_nodes"][40]
+    client.inject_fault("cut", idle_name, None)
+    wait_for_text(page, "health", "access nodes isolated 2")
+    cluster.run_command("fault", "heal", link.name, idle_name)
     wait_for_text(page, "health", "^Healthy$")
 
 

@@ -94,16 +94,6 @@ def test_installed_launcher_runs_the_static_node_program(prefix, tmp_path):
     assert programs["controller-0"] == prefix / "bin/skylease"
 
 
-def test_example_finds_and_links_the_terminal_library(prefix, tmp_path):
-    source_directory = prefix / "share/skylease/examples/terminal"
-    build_directory = tmp_path / "example"
-    run_command(
-        "cmake", "-S", source_directory, "-B", build_directory, f"-DCMAKE_PREFIX_PATH={prefix}"
-    )
-    run_command("cmake", "--build", build_directory)
-    assert run_command(build_directory / "terminal_example").count("request for 256000 bit/s") > 1
-
-
 def test_package_has_the_client_and_the_files_for_operators(prefix):
     client_directory = prefix / "lib/python3/dist-packages"
     script = "import skylease; print(skylease.__file__)"

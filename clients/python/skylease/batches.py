@@ -37,6 +37,7 @@ class Settings(TypedDict, total=False):
 class NewTerminal(Settings, total=False):
     """`lat_deg` and `lon_deg` are required."""
 
+    outside_host: int
     population: str
 
 

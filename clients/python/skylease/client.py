@@ -1,6 +1,7 @@
 """The client and its terminals."""
 
 import json
+import os
 import time
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
@@ -295,6 +296,26 @@ class Client:
 
     def get_terminal(self, user: int) -> Terminal:
         return Terminal(self.transport, user)
+
+    def enrol_outside_host(self, address: str, path: str | Path, host: int | None = None) -> int:
+        """Writes the enrolment of a program at `address`, IPV4:PORT, to the private file `path`.
+
+        Returns the `outside_host` of its terminals. With `host`, replaces that one's enrolment.
+        """
+        method, suffix = ("POST", "") if host is None else ("PUT", f"/{host}")
+        with open(path, "a", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+            enrolment = self.transport.send_request(
+                method, f"/v1/outside-hosts{suffix}", {"address": address}
+            )
+            file.truncate(0)
+            json.dump(enrolment, file)
+        return int(enrolment["host"])
+
+    def stream_schedules(
+        self, access_node: int, timeout_s: float | None = None
+    ) -> Generator[Json, None, None]:
+        """Yields the `Schedule` of openapi.yaml for every epoch."""
+        return self.transport.stream_events(f"/v1/access-nodes/{access_node}/schedule", timeout_s)
 
     def get_status(self) -> Status:
         return parse_status(self.transport.send_request("GET", "/v1/status"))

@@ -26,6 +26,7 @@ class Link:
     """The latest grant version of one link. A standby or an expired grant has no ranges.
 
     `expiry_s` is when the ranges end unless they are renewed, on the scale of `time_s`.
+    `delay_ms` is the one-way propagation delay to the access node.
     """
 
     access_node: int
@@ -39,6 +40,7 @@ class Link:
     rate_bps: int
     ranges: tuple[UnitRange, ...]
     expiry_s: float | None = None
+    delay_ms: float | None = None
 
 
 @dataclass(frozen=True)

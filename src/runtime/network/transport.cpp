@@ -3,7 +3,10 @@
 #include <fcntl.h>
 #include <netinet/in.h>
 
+#include <cstring>
+
 #include "core/errors.hpp"
+#include "core/outside_datagrams.hpp"
 #include "deployment/event_order.hpp"
 #include "deployment/time_window.hpp"
 #include "history/file_io.hpp"
@@ -75,6 +78,7 @@ void Transport::update_peers(const wire::ClusterConfig& config, wire::Credential
 }
 
 void Transport::send_message(const Envelope& envelope, std::string_view payload, Time now) {
+  if (envelope.destination == outside_address) return send_outside_datagram(payload);
   SKYLEASE_ASSERT(payload.size() <= max_payload_bytes);
   const NodeAddress next_hop = get_next_hop(envelope, address_);
   const auto endpoint = endpoints_.find(to_filter_key(next_hop));
@@ -92,6 +96,14 @@ void Transport::send_message(const Envelope& envelope, std::string_view payload,
       ++counters_.unroutable;
     }
   }
+}
+
+void Transport::send_outside_datagram(std::string_view payload) {
+  OutsideEndpoint endpoint;
+  std::memcpy(static_cast<void*>(&endpoint), payload.data(), sizeof endpoint);
+  ++counters_.sent;
+  socket_.queue_packet(
+      {{endpoint.ipv4_address, endpoint.port}, std::string(payload.substr(sizeof endpoint))});
 }
 
 void Transport::dispatch_datagram(OutgoingDatagram datagram, Time arrival, Time now) {
@@ -158,7 +170,10 @@ bool Transport::drain_deferred_socket(const RunClock& clock) {
 
 bool Transport::receive_datagram(std::string_view bytes, Time receive_time) {
   ++counters_.received;
-  const std::optional<Datagram> datagram = authenticator_.open_datagram(bytes, receive_time);
+  const bool is_outside = address_.role == Role::terminal_host && bytes.starts_with(inbound_marker);
+  const std::optional<Datagram> datagram =
+      is_outside ? Datagram{{outside_address, address_}, 0, receive_time, bytes}
+                 : authenticator_.open_datagram(bytes, receive_time);
   if (!datagram) return false;
   const std::uint32_t source = to_filter_key(datagram->envelope.source);
   if (get_arrival_queue(datagram->envelope).size() < max_queued_messages &&
@@ -195,7 +210,7 @@ std::optional<ReceivedMessage> Transport::take_message(Time now) {
       ++counters_.injected_drops;
       continue;
     }
-    if (impairments_.is_capturing(now)) {
+    if (impairments_.is_capturing(now) && message.envelope.source != outside_address) {
       append_record(encode_datagram({message.envelope, 0, now, message.payload}),
                     unwritten_captures_);
     }

@@ -87,6 +87,7 @@ class Transport {
   bool is_deferrable(const Envelope& envelope) const {
     return envelope.is_deferrable && address_.role == Role::access_node;
   }
+  void send_outside_datagram(std::string_view payload);
   void dispatch_datagram(OutgoingDatagram datagram, Time arrival, Time now);
   /// Returns true if the datagram is authentic and not deferrable.
   bool receive_datagram(std::string_view bytes, Time receive_time);

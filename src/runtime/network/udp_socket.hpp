@@ -71,6 +71,8 @@ class UdpSocket {
   DeferredBatch receive_deferred_batch();
   /// Sends when a batch is full.
   void queue_datagram(OutgoingDatagram datagram);
+  /// The same, but never in a bundle.
+  void queue_packet(OutgoingDatagram packet);
   void flush_datagrams();
 
   std::uint64_t get_send_error_count() const { return send_error_count_; }
@@ -87,7 +89,6 @@ class UdpSocket {
   struct TimestampBuffer;
 
   Batch receive_packets(const FileDescriptor& socket, std::span<TimestampBuffer> timestamps);
-  void queue_packet(OutgoingDatagram packet);
   void queue_bundle();
   /// Adds `datagram` to the last queued packet for its destination, if there is one with room.
   bool try_extend_packet(const OutgoingDatagram& datagram);

@@ -11,6 +11,7 @@
 #include "access_node/access_node.hpp"
 #include "core/errors.hpp"
 #include "deployment/event_order.hpp"
+#include "deployment/node_set.hpp"
 #include "history/timer_lag.hpp"
 #include "runtime/system/child_process.hpp"
 
@@ -59,6 +60,15 @@ bool can_answer_query(Role role, const wire::NodeQuery& query) {
   if (query.has_specification()) return role == Role::api_agent;
   if (query.has_host()) return role == Role::terminal_host || role == Role::api_agent;
   return role == Role::terminal_host || !query.has_population_index();
+}
+
+/// An access node without work sends no probes, and so cannot notice such a fault itself.
+bool cuts_all_gateways(const wire::NodeConditions& conditions, const Network& network) {
+  for (NodeAddress gateway{Role::gateway, 0}; network.contains_node(gateway); ++gateway.index) {
+    const auto is_cut = [&](const auto& cut) { return matches_node(cut.peers(), gateway); };
+    if (std::ranges::none_of(conditions.cuts(), is_cut)) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -302,6 +312,7 @@ void NodeLoop::rotate_history(Node& node, const std::filesystem::path& path) {
 void NodeLoop::set_conditions(const wire::NodeConditions& conditions) {
   resources_.transport.set_conditions(conditions);
   is_draining_ = conditions.draining();
+  is_cut_from_gateways_ = cuts_all_gateways(conditions, resources_.network);
   if (resources_.disk) {
     resources_.disk->set_faults({Duration(conditions.sync_us()), conditions.disk_full()});
   }
@@ -321,13 +332,17 @@ void NodeLoop::handle_query(Node& node, const wire::NodeQuery& query, std::uint6
 
 wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query) const {
   wire::NodeAnswer answer;
-  if (const auto* const inspector = dynamic_cast<const BeamInspector*>(&node)) {
+  if (auto* const inspector = dynamic_cast<BeamInspector*>(&node)) {
     for (BeamIndex beam = 0; beam < inspector->get_beam_count(); ++beam) {
       answer.add_occupied_units(inspector->get_occupied_unit_count(beam));
     }
     if (query.load()) {
       answer.set_link_count(inspector->get_link_count());
-      answer.set_is_isolated(inspector->is_isolated());
+      answer.set_is_isolated(inspector->is_isolated() || is_cut_from_gateways_);
+      return answer;
+    }
+    if (query.has_schedule()) {
+      answer.set_schedule(inspector->read_schedule(query.schedule()));
       return answer;
     }
     if (query.has_beam()) {

@@ -100,6 +100,7 @@ class NodeLoop final : public NodeContext {
   Time cpu_shortage_end_ = Time::min();
   bool is_stopping_ = false;
   bool is_draining_ = false;
+  bool is_cut_from_gateways_ = false;
   bool is_receiving_burst_ = false;
   std::uint64_t iteration_count_ = 0;
   std::uint64_t late_timer_count_ = 0;

@@ -1,0 +1,24 @@
+# Outside terminal hosts
+
+**Problem.** The installed library had no transport, and its example printed its requests. Real equipment must get grants from a running cluster, although a terminal host is trusted widely:
+access nodes take its time when they restart, advance their maps for its delay, and accept its entry epochs, its old tokens and its requests.
+
+| Option | Result |
+|---|---|
+| Give the program a host's credential, and harden access nodes and leaders | One hop less. But its address and keys would be in every node's configuration, each rotation would wait for it, the checks would be spread over three roles, and `check` would lack its history. Not built |
+| Keep the terminals in the cluster, and stream their grants to the program | Nothing to distrust, but the library's protocol code would still run nowhere outside. Not built |
+| A relay in a customer host, without terminals | The ledgers would list users that no history has, and the API would show no links. Not built |
+| A relay beside muted copies of the terminals | Chosen |
+
+The copies hear every map and answer, so they have each user's token, entry epoch and position. The filter takes these from them and needs no state of its own.
+They also measure the requests, write the history and the service records, and take over when the program stops. Access nodes, leaders and keys are unchanged, and a standby is the relay's standby.
+
+The enrolment is a field of the host's first row, which is created deleted. That needs no new entry in the registry's log, no snapshot field and no feed: rows already reach every instance and its cache.
+
+Measured with the example, built from the package, on the loopback interface: a kill of its only satellite cost 0.2 s of a 256 kbit/s minimum, by the service record.
+
+**What stands in the way.**
+
+- A map stream belongs to a host, so an enrolment needs a whole customer host, and adding one needs a full stop.
+- The extra hop spends the maps' lead of 30 ms. A distant program would need nodes to advance its maps alone; they can only advance all.
+- The relay does not count a user's floors across nodes, because a terminal cannot release one at a dead node.

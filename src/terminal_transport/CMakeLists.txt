@@ -1,0 +1,1 @@
+skylease_add_library(terminal_transport skylease_customer skylease_rpc skylease_terminal fmt::fmt)

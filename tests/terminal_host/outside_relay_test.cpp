@@ -1,0 +1,182 @@
+// A scripted outside host, which has the key and breaks the rules.
+#include "terminal_host/outside_relay.hpp"
+
+#include "core/outside_datagrams.hpp"
+#include "terminal/group_fixture.hpp"
+#include "terminal_transport/outside_channel.pb.h"
+
+namespace skylease::terminal {
+namespace {
+
+constexpr std::uint16_t node_channel = 1;
+constexpr EnrolmentKey key{1, 2, 3};
+
+class OutsideRelayTest : public GroupFixture {
+ protected:
+  OutsideRelayTest() {
+    context.now = 10s;
+    wire::Customer row;
+    row.mutable_position();
+    rows.store_row(row);
+    radio.observation.crossing_epoch = 70;
+    group.manage_admission(user);
+    group.set_request_forwarder([](const ForwardedRequest&) {});
+    group.assign_decision(
+        RegionId{0},
+        {.user = user, .sequence = 2, .terms = {.min_rate_bps = 64'000}, .token = token});
+    run_until(context.now + epoch_duration);
+    wire::HostEnrolment enrolment;
+    enrolment.set_key(key.data(), key.size());
+    relay.emplace(
+        terminal_host::OutsideRelay::Environment{
+            network, relay_context, to_address(TerminalHostId{0}), 0, rows, group, radio},
+        enrolment);
+    connect_program(/*id=*/77);
+  }
+
+  std::string seal_message(std::uint16_t channel, const std::string& payload) {
+    return seal_datagram(key, inbound_marker, {program_id, relay_id, ++sequence, channel, payload});
+  }
+
+  void connect_program(std::uint64_t id) {
+    program_id = id;
+    relay_context.now = context.now;
+    relay->handle_datagram(seal_message(hello_channel, ""));
+    relay_id = open_datagram(key, outbound_marker,
+                             relay_context.messages.back().payload.substr(sizeof(OutsideEndpoint)))
+                   .value()
+                   .sender_id;
+    MemoryContext calls([this] { return context.now; },
+                        [this](const Envelope&, std::string_view payload) {
+                          relay->handle_datagram(seal_message(call_channel, std::string(payload)));
+                        });
+    wire::OutsidePoll poll;
+    poll.set_runs_terminals(true);
+    rpc::Endpoint(calls, outside_address).start_call({}, poll.SerializeAsString(), {});
+  }
+
+  /// Returns what reaches the access node.
+  std::optional<wire::Message> relay_bytes(const std::string& bytes) {
+    context.messages.clear();
+    relay->handle_datagram(bytes);
+    if (context.messages.empty()) return std::nullopt;
+    wire::Message message;
+    message.ParseFromString(context.messages.back().payload);
+    return message;
+  }
+
+  std::optional<wire::Message> relay_message(const wire::Message& message) {
+    return relay_bytes(seal_message(node_channel, message.SerializeAsString()));
+  }
+
+  wire::Message make_claim(const Claim& claim, Duration clock_error = {}) const {
+    wire::Message message;
+    message.mutable_claim_request()->set_sent_us((context.now + clock_error).count());
+    append_row(*message.mutable_claim_request()->mutable_claims(), claim);
+    AdmissionToken earlier_token = token;
+    earlier_token.priority = max_priority;
+    append_row(*message.mutable_claim_request()->mutable_tokens(), earlier_token);
+    return message;
+  }
+
+  const AdmissionToken token{user, 2, 64'000, 5, 9000, 0, 42};
+  const Claim claim{.user = user,
+                    .kind = ClaimKind::minimum,
+                    .floor = make_floor(64'000),
+                    .cap_units = 100,
+                    .weight = 8};
+  customer::CustomerRows rows;
+  /// Its datagrams have a header and a tag beyond `max_payload_bytes`.
+  struct RelayContext : FakeContext {
+    void send_message(const Envelope& envelope, std::string_view payload) override {
+      messages.push_back({envelope, std::string(payload)});
+    }
+  } relay_context;
+  std::optional<terminal_host::OutsideRelay> relay;
+  std::uint64_t program_id = 0;
+  std::uint64_t relay_id = 0;
+  std::uint64_t sequence = 0;
+};
+
+TEST_F(OutsideRelayTest, ClaimGetsTheRankAndWeightThatTheClusterKnows) {
+  const wire::ClaimRequest request = relay_message(make_claim(claim)).value().claim_request();
+  const Claim relayed = decode_rows<Claim>(request.claims()).value().at(0);
+  EXPECT_EQ(relayed.entry_epoch, 70);
+  EXPECT_EQ(relayed.weight, 1);
+  EXPECT_THAT(decode_rows<AdmissionToken>(request.tokens()).value(), testing::ElementsAre(token));
+}
+
+TEST_F(OutsideRelayTest, ClaimsOfOtherUsersAndAtDistantNodesAreRemoved) {
+  Claim foreign = claim;
+  foreign.user = other_user;
+  EXPECT_TRUE(relay_message(make_claim(foreign)).value().claim_request().claims().empty());
+  radio.candidates = {AccessNodeId{0}};
+  EXPECT_TRUE(relay_message(make_claim(claim)).value().claim_request().claims().empty());
+}
+
+TEST_F(OutsideRelayTest, ClockOfTheProgramReachesNoAccessNode) {
+  EXPECT_FALSE(relay_message(make_claim(claim, 50ms)));
+  EXPECT_FALSE(relay_message(make_claim(claim, -200ms)));
+  wire::Message message;
+  message.mutable_time_response()->set_time_us(1);
+  EXPECT_FALSE(relay_message(message));
+  message.mutable_map_segment()->set_delay_ms(90);
+  message.set_assignment(1000);
+  const wire::Message relayed = relay_message(message).value();
+  EXPECT_EQ(relayed.map_segment().delay_ms(), 0);
+  EXPECT_EQ(relayed.assignment(), 0);
+}
+
+TEST_F(OutsideRelayTest, UplinkLosesItsRequestsAndGetsTheKnownPosition) {
+  wire::UplinkBatch batch;
+  batch.set_batch_id(context.now.count());
+  append_row(*batch.mutable_reports(),
+             TerminalReport{.user = user, .tile = TileId{9}, .lat_deg = 50});
+  append_row(*batch.mutable_reports(), TerminalReport{.user = other_user});
+  append_row(*batch.mutable_requests(), AdmissionRequest{{.user = user}, 9});
+  wire::Message message;
+  message.mutable_uplink()->set_batch(batch.SerializeAsString());
+  ASSERT_TRUE(batch.ParseFromString(relay_message(message).value().uplink().batch()));
+  EXPECT_TRUE(batch.requests().empty());
+  const std::vector<TerminalReport> relayed = decode_rows<TerminalReport>(batch.reports()).value();
+  ASSERT_EQ(relayed.size(), 1);
+  EXPECT_EQ(relayed[0].tile, TileId{0});
+  EXPECT_NEAR(relayed[0].lat_deg, 0, 1e-3);
+
+  batch.set_batch_id(Time(1h).count());
+  message.mutable_uplink()->set_batch(batch.SerializeAsString());
+  EXPECT_FALSE(relay_message(message));
+}
+
+TEST_F(OutsideRelayTest, ChangedAndReplayedDatagramsAreRejected) {
+  const std::string bytes = seal_message(node_channel, make_claim(claim).SerializeAsString());
+  for (std::size_t index = 0; index < bytes.size(); ++index) {
+    std::string changed = bytes;
+    changed[index] ^= 1;
+    EXPECT_FALSE(relay_bytes(changed) || relay_bytes(bytes.substr(0, index))) << index;
+  }
+  EXPECT_TRUE(relay_bytes(bytes));
+  EXPECT_FALSE(relay_bytes(bytes));
+
+  const std::string unsent = seal_message(node_channel, make_claim(claim).SerializeAsString());
+  sequence = 0;
+  connect_program(/*id=*/78);
+  EXPECT_FALSE(relay_bytes(unsent));
+  EXPECT_TRUE(relay_message(make_claim(claim)));
+}
+
+TEST_F(OutsideRelayTest, OwnTerminalsTransmitOnlyWhileTheProgramIsSilent) {
+  const auto count_messages = [this] {
+    context.messages.clear();
+    run_node_until(group, context, context.now + 2s);
+    return context.messages.size();
+  };
+  EXPECT_EQ(count_messages(), 0);
+  relay_context.now = context.now;
+  relay->handle_timer();
+  EXPECT_GT(count_messages(), 0);
+  EXPECT_FALSE(relay_message(make_claim(claim)));
+}
+
+}  // namespace
+}  // namespace skylease::terminal
