@@ -16,23 +16,29 @@ COLUMNS = ["Scenario", "Policy", "Links", "Geometric mean, Mbit/s", "5th percent
            "Traffic over the bound", "Bound, Gbit/s", "Link changes", "Forced", "Violations"]
 
 
+def simulate_scenario(options: argparse.Namespace, scenario: dict[str, Any], description: str,
+                      *arguments: str) -> dict[str, Any]:
+    """Returns the report of `scenario`. `arguments` are further options of `simulate`."""
+    with tempfile.TemporaryDirectory() as directory:
+        copy = Path(directory, "scenario.toml")
+        copy.write_text(format_scenario(scenario))
+        output_directory = Path(directory, "output")
+        thread_options = ["--threads", str(options.threads)] if options.threads else []
+        subprocess.run([options.program, "simulate", copy, "--output", output_directory, "--seed",
+                        str(options.seed), *arguments, *thread_options], stdout=subprocess.DEVNULL)
+        if not (output_directory / "report.json").exists():
+            sys.exit(f"error: the simulation of {description} wrote no report")
+        return json.loads((output_directory / "report.json").read_text())
+
+
 def simulate_variant(options: argparse.Namespace, path: Path, policy: str,
                      max_links: int) -> dict[str, Any]:
     """Returns the report of the scenario at `path`, with `max_links` for every population."""
     scenario = load_scenario(path)
     for population in scenario["populations"]:
         population["max_links"] = max_links
-    with tempfile.TemporaryDirectory() as directory:
-        copy = Path(directory, path.name)
-        copy.write_text(format_scenario(scenario))
-        output_directory = Path(directory, "output")
-        thread_options = ["--threads", str(options.threads)] if options.threads else []
-        subprocess.run([options.program, "simulate", copy, "--output", output_directory, "--seed",
-                        str(options.seed), "--policy", policy, *thread_options],
-                       stdout=subprocess.DEVNULL)
-        if not (output_directory / "report.json").exists():
-            sys.exit(f"error: the simulation of {path} with {policy}:{max_links} wrote no report")
-        return json.loads((output_directory / "report.json").read_text())
+    return simulate_scenario(options, scenario, f"{path} with {policy}:{max_links}",
+                             "--policy", policy)
 
 
 def format_figures(report: dict[str, Any]) -> list[str]:
@@ -53,12 +59,17 @@ def parse_variant(text: str) -> tuple[str, int]:
     return policy, int(max_links)
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
+def make_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("scenarios", type=Path, nargs="+")
     parser.add_argument("--program", type=Path, default="build/release/skylease")
     parser.add_argument("--seed", type=int, default=11)
     parser.add_argument("--threads", type=int, help="default: all cores")
+    return parser
+
+
+def main() -> int:
+    parser = make_parser(__doc__)
     parser.add_argument("--variants", type=parse_variant, nargs="+", metavar="POLICY:LINKS",
                         default=list(map(parse_variant, VARIANTS)),
                         help=f"default: {' '.join(VARIANTS)}")

@@ -158,6 +158,11 @@ class BenchmarkSuite:
         self.run_script("compare_policies.py", *(f"scenarios/{name}.toml" for name in names),
                         "--program", self.program, "--seed", self.seeds[0])
 
+    def compare_directions(self):
+        names = ["fleet"] if self.options.quick else ["fleet", "monsoon"]
+        self.run_script("compare_directions.py", *(f"scenarios/{name}.toml" for name in names),
+                        "--program", self.program, "--seed", self.seeds[0])
+
     def measure_failover(self):
         self.run_script("failover/compare_failover.py", "--program", self.program,
                         "--kills", 3 if self.options.quick else 100)
@@ -216,6 +221,7 @@ PARTS = {
     "components": BenchmarkSuite.measure_components,
     "scheduler": BenchmarkSuite.measure_scheduler,
     "policies": BenchmarkSuite.compare_policies,
+    "directions": BenchmarkSuite.compare_directions,
     "admission-accuracy": BenchmarkSuite.measure_admission_accuracy,
     "admission-burst": BenchmarkSuite.measure_admission_rate,
     "zanthe-faults": BenchmarkSuite.compare_with_baseline,

@@ -35,6 +35,8 @@
  * @typedef {{time_s: number, population: string, admission: string, reason: ?string,
  *   min_rate_bps: number, demand_bps: number, lat_deg: number, lon_deg: number,
  *   priority: number, weight: number, max_rate_bps: number, change_pending: boolean,
+ *   min_uplink_bps: number, max_uplink_bps: number, uplink_demand_bps: number,
+ *   uplink_rate_bps: number,
  *   bottleneck: ?{kind: string, node: ?string, time_s: number},
  *   change_refusal: ?string, name: ?string, fleet: ?string, links: Link[], user: number,
  *   is_stale: boolean, is_host_silent: boolean}} TerminalState

@@ -44,6 +44,16 @@ function describeRefusal(reason) {
 }
 
 /** @param {TerminalState} state */
+function describeUplink(state) {
+  const parts = [
+    state.min_uplink_bps > 0 && `min ${formatRate(state.min_uplink_bps)}`,
+    state.max_uplink_bps > 0 && `max ${formatRate(state.max_uplink_bps)}`,
+    state.uplink_demand_bps > 0 && `demand ${formatRate(state.uplink_demand_bps)}`,
+  ].filter(Boolean);
+  return parts.length > 0 && `uplink ${parts.join(", ")}, granted ${formatRate(state.uplink_rate_bps)}`;
+}
+
+/** @param {TerminalState} state */
 function describeTerminal(state) {
   const reason = state.reason ? ` (${state.reason})` : "";
   return [
@@ -59,6 +69,7 @@ function describeTerminal(state) {
     state.priority > 0 && `priority ${state.priority}`,
     state.weight > 1 && `weight ${state.weight}`,
     `demand ${formatRate(state.demand_bps)}`,
+    describeUplink(state),
   ].filter(Boolean).join(" · ");
 }
 

@@ -133,7 +133,7 @@ paths:
       operationId: setDemand
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Set the offered rate
-      description: A terminal offers at least its minimum, and nothing unless it requested admission.
+      description: A terminal offers at least its minimum, and nothing unless it requested admission. An absent uplink_demand_bps stays unchanged.
       requestBody:
         required: true
         content:
@@ -144,6 +144,7 @@ paths:
               additionalProperties: false
               properties:
                 demand_bps: {$ref: "#/components/schemas/Rate"}
+                uplink_demand_bps: {$ref: "#/components/schemas/Rate"}
       responses:
         "200": {$ref: "#/components/responses/Terminal"}
         default: {$ref: "#/components/responses/Error"}
@@ -647,6 +648,12 @@ components:
         max_rate_bps:
           description: 0 for no limit, the default. Otherwise at least 1000 and min_rate_bps
           allOf: [{$ref: "#/components/schemas/Rate"}]
+        min_uplink_bps:
+          description: 0 for no minimum on the uplink, the default. Otherwise at least 1000
+          allOf: [{$ref: "#/components/schemas/Rate"}]
+        max_uplink_bps:
+          description: 0 for no limit, the default. Otherwise at least 1000 and min_uplink_bps
+          allOf: [{$ref: "#/components/schemas/Rate"}]
 
     NewTerminal:
       type: object
@@ -658,6 +665,7 @@ components:
         name: {$ref: "#/components/schemas/Label"}
         fleet: {$ref: "#/components/schemas/Label"}
         demand_bps: {$ref: "#/components/schemas/Rate"}
+        uplink_demand_bps: {$ref: "#/components/schemas/Rate"}
         admission: {$ref: "#/components/schemas/Terms"}
         outside_host: {type: integer, description: An enrolled host. Excludes population}
         population:
@@ -675,6 +683,7 @@ components:
         name: {$ref: "#/components/schemas/Label"}
         fleet: {$ref: "#/components/schemas/Label"}
         demand_bps: {$ref: "#/components/schemas/Rate"}
+        uplink_demand_bps: {$ref: "#/components/schemas/Rate"}
         admission: {$ref: "#/components/schemas/Terms"}
         release: {type: boolean, description: Releases the admission. Excludes `admission`}
 
@@ -689,6 +698,7 @@ components:
         name: {$ref: "#/components/schemas/Label"}
         fleet: {$ref: "#/components/schemas/Label"}
         demand_bps: {$ref: "#/components/schemas/Rate"}
+        uplink_demand_bps: {$ref: "#/components/schemas/Rate"}
         admission: {$ref: "#/components/schemas/Terms"}
         release: {type: boolean, description: Releases the admission. Excludes `admission`}
 
@@ -877,6 +887,8 @@ components:
           nullable: true
         min_rate_bps: {$ref: "#/components/schemas/Rate"}
         max_rate_bps: {$ref: "#/components/schemas/Rate"}
+        min_uplink_bps: {$ref: "#/components/schemas/Rate"}
+        max_uplink_bps: {$ref: "#/components/schemas/Rate"}
         priority: {type: integer}
         weight: {type: integer}
         max_links: {type: integer}
@@ -900,13 +912,18 @@ components:
           nullable: true
           required: [kind, node, time_s]
           properties:
-            kind: {type: string, enum: [downlink, cell, feeder, gateway]}
+            kind: {type: string, enum: [downlink, uplink, cell, feeder, gateway]}
             node:
               description: The cell or gateway. Null for satellites, and for all gateways together
               type: string
               nullable: true
             time_s: {type: number, description: An instant of the forecast at which it is full}
         demand_bps: {type: integer, format: int64}
+        uplink_demand_bps: {type: integer, format: int64}
+        uplink_rate_bps:
+          description: What the working grants can carry together on the uplink. A change causes no event
+          type: integer
+          format: int64
         lat_deg: {$ref: "#/components/schemas/Latitude"}
         lon_deg: {$ref: "#/components/schemas/Longitude"}
         is_stale:

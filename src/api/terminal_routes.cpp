@@ -5,6 +5,8 @@
 #include "api/terminal_changes.hpp"
 #include "api/terminal_stream.hpp"
 #include "core/errors.hpp"
+#include "customer/wire_terms.hpp"
+#include "topology/uplink.hpp"
 
 namespace skylease::api {
 namespace {
@@ -51,33 +53,46 @@ wire::TerminalPosition read_position(const TableReader& body, const PopulationSp
   return message;
 }
 
-wire::TerminalTerms read_terms(const TableReader& body) {
-  body.check_keys({"min_rate_bps", "max_links", "protection", "require_protection", "priority",
-                   "weight", "max_rate_bps"});
-  wire::TerminalTerms terms;
-  terms.set_min_rate_bps(body.read_integer("min_rate_bps", rate_range_bps).value_or(0));
-  terms.set_max_links(
-      body.read_integer("max_links", {1, max_links_per_user}).value_or(max_links_per_user));
-  terms.set_dedicated_protection(body.read_enum<Protection>("protection", protection_names) ==
-                                 Protection::dedicated);
-  terms.set_require_protection(body.read_bool("require_protection").value_or(false));
-  terms.set_priority(body.read_integer("priority", {0, max_priority}).value_or(0));
-  terms.set_weight(body.read_integer("weight", {1, max_weight}).value_or(1));
-  terms.set_max_rate_bps(body.read_integer("max_rate_bps", rate_range_bps).value_or(0));
-  const auto lowest_limit_bps = std::max<std::int64_t>(terms.min_rate_bps(), lowest_min_rate_bps);
-  if (terms.max_rate_bps() > 0 && terms.max_rate_bps() < lowest_limit_bps) {
-    body.reject_key("max_rate_bps",
-                    fmt::format("expected at least {} with min_rate_bps = {}, or 0 for no limit",
-                                lowest_limit_bps, terms.min_rate_bps()));
+/// Returns the minimum and the maximum of one direction.
+std::pair<std::uint32_t, std::uint32_t> read_rates(const TableReader& body,
+                                                   std::string_view min_key,
+                                                   std::string_view max_key) {
+  const std::int64_t min_bps = body.read_integer(min_key, rate_range_bps).value_or(0);
+  const std::int64_t max_bps = body.read_integer(max_key, rate_range_bps).value_or(0);
+  const std::int64_t lowest_limit_bps = std::max(min_bps, lowest_min_rate_bps);
+  if (max_bps > 0 && max_bps < lowest_limit_bps) {
+    body.reject_key(max_key, fmt::format("expected at least {} with {} = {}, or 0 for no limit",
+                                         lowest_limit_bps, min_key, min_bps));
   }
-  const bool is_best_effort =
-      terms.min_rate_bps() == 0 && !terms.dedicated_protection() && !terms.require_protection();
-  if (!is_best_effort && terms.min_rate_bps() < lowest_min_rate_bps) {
+  return {min_bps, max_bps};
+}
+
+wire::TerminalTerms read_terms(const Network& network, const TableReader& body) {
+  body.check_keys({"min_rate_bps", "max_links", "protection", "require_protection", "priority",
+                   "weight", "max_rate_bps", "min_uplink_bps", "max_uplink_bps"});
+  ServiceTerms terms;
+  terms.max_links =
+      body.read_integer("max_links", {1, max_links_per_user}).value_or(max_links_per_user);
+  terms.protection =
+      body.read_enum<Protection>("protection", protection_names).value_or(Protection::shared);
+  terms.require_protection = body.read_bool("require_protection").value_or(false);
+  terms.priority = body.read_integer("priority", {0, max_priority}).value_or(0);
+  terms.weight = body.read_integer("weight", {1, max_weight}).value_or(1);
+  const auto [min_bps, max_bps] = read_rates(body, "min_rate_bps", "max_rate_bps");
+  const auto [min_uplink_bps, max_uplink_bps] =
+      read_rates(body, "min_uplink_bps", "max_uplink_bps");
+  if (min_uplink_bps > 0 && min_uplink_bps < lowest_min_rate_bps)
+    body.reject_key("min_uplink_bps",
+                    fmt::format("expected 0, or at least {}", lowest_min_rate_bps));
+  const bool is_protected = terms.protection == Protection::dedicated || terms.require_protection;
+  if (min_bps < lowest_min_rate_bps && (min_bps > 0 || (is_protected && min_uplink_bps == 0))) {
     body.reject_key("min_rate_bps",
                     fmt::format("expected at least {}, or 0 for best effort without protection",
                                 lowest_min_rate_bps));
   }
-  return terms;
+  terms.set_rates({min_bps, max_bps, min_uplink_bps, max_uplink_bps},
+                  get_uplink_ratio(network.payloads));
+  return customer::to_wire_terms(terms);
 }
 
 /// Reads a name or a fleet. An empty one removes it.
@@ -106,17 +121,19 @@ void read_settings(const Deployment& deployment, const PopulationSpec& populatio
   if (const auto demand_bps = body.read_integer("demand_bps", rate_range_bps)) {
     change.set_demand_bps(*demand_bps);
   }
+  if (const auto demand_bps = body.read_integer("uplink_demand_bps", rate_range_bps))
+    change.set_uplink_demand_bps(*demand_bps);
   if (body.read_bool("release").value_or(false)) {
     body.forbid_keys({"admission"}, "cannot be combined with release = true");
     change.set_releases_admission(true);
   }
   if (const auto terms = body.read_table("admission"))
-    *change.mutable_requested_terms() = read_terms(*terms);
+    *change.mutable_requested_terms() = read_terms(deployment.network, *terms);
 }
 
 KeyList list_setting_keys(KeyList other_keys) {
-  other_keys.insert(other_keys.end(),
-                    {"lat_deg", "lon_deg", "name", "fleet", "demand_bps", "admission"});
+  other_keys.insert(other_keys.end(), {"lat_deg", "lon_deg", "name", "fleet", "demand_bps",
+                                       "uplink_demand_bps", "admission"});
   return other_keys;
 }
 
@@ -173,9 +190,9 @@ CommandReader make_deletion_reader(const KeyList& allowed_keys) {
   };
 }
 
-void read_request(const Deployment& /*deployment*/, const TableReader& body,
+void read_request(const Deployment& deployment, const TableReader& body,
                   wire::TerminalChange& change) {
-  *change.mutable_requested_terms() = read_terms(body);
+  *change.mutable_requested_terms() = read_terms(deployment.network, body);
 }
 
 void read_release(const Deployment& /*deployment*/, const TableReader& /*body*/,
@@ -305,7 +322,8 @@ void add_terminal_routes(Router& router, ClusterView& view, WorkerPool& workers)
   add_user_route("PATCH", "", make_settings_reader(list_setting_keys({"release"})));
   add_user_route("DELETE", "", make_deletion_reader({}));
   add_user_route("PUT", "/position", make_settings_reader({"lat_deg", "lon_deg"}, {"lat_deg"}));
-  add_user_route("PUT", "/demand", make_settings_reader({"demand_bps"}, {"demand_bps"}));
+  add_user_route("PUT", "/demand",
+                 make_settings_reader({"demand_bps", "uplink_demand_bps"}, {"demand_bps"}));
   add_user_route("PUT", "/admission", read_request, HttpStatus::accepted);
   add_user_route("DELETE", "/admission", read_release, HttpStatus::accepted);
 

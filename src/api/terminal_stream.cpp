@@ -4,6 +4,7 @@
 
 #include "customer/positions.hpp"
 #include "customer/terminal_states.hpp"
+#include "customer/wire_terms.hpp"
 #include "deployment/nodes.hpp"
 #include "history/enum_names.hpp"
 #include "radio/link_budget.hpp"
@@ -90,6 +91,7 @@ Json describe_terminal(ClusterView& view, const wire::UserSnapshot& snapshot) {
   const std::size_t population_index =
       deployment.world.get_population_index(to_id<UserId>(snapshot.user()));
   const wire::TerminalTerms& terms = snapshot.terms();
+  const ContractRates rates = customer::to_service_terms(terms).get_rates();
   Json links = Json::array();
   for (const wire::LinkSnapshot& link : snapshot.links()) {
     // The terminal's machine can have loaded a newer network.
@@ -104,8 +106,10 @@ Json describe_terminal(ClusterView& view, const wire::UserSnapshot& snapshot) {
       {"population", deployment.scenario.populations[population_index].name},
       {"admission", snapshot.state()},
       {"reason", describe_reason(to_index(get_current_reason(view.get_protection(), snapshot)))},
-      {"min_rate_bps", terms.min_rate_bps()},
-      {"max_rate_bps", terms.max_rate_bps()},
+      {"min_rate_bps", rates.min_downlink_bps},
+      {"max_rate_bps", rates.max_downlink_bps},
+      {"min_uplink_bps", rates.min_uplink_bps},
+      {"max_uplink_bps", rates.max_uplink_bps},
       {"priority", terms.priority()},
       {"weight", terms.weight()},
       {"max_links", terms.max_links()},
@@ -115,6 +119,8 @@ Json describe_terminal(ClusterView& view, const wire::UserSnapshot& snapshot) {
       {"change_refusal", describe_reason(snapshot.change_refusal())},
       {"bottleneck", describe_bottleneck(deployment.network, snapshot)},
       {"demand_bps", snapshot.demand_bps()},
+      {"uplink_demand_bps", snapshot.uplink_demand_bps()},
+      {"uplink_rate_bps", snapshot.uplink_rate_bps()},
       {"lat_deg", round_to_microdegree(snapshot.position().lat_deg())},
       {"lon_deg", round_to_microdegree(snapshot.position().lon_deg())},
       {"is_stale", snapshot.is_stale()},

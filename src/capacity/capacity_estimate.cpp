@@ -49,6 +49,7 @@ struct Request {
   std::vector<TimedTerms> changes;
   std::optional<ServiceTerms> admitted_terms;
   std::uint32_t peak_rate_bps = 0;  ///< The greatest minimum that the user requests.
+  DuplexRate peak_minimums;         ///< The same for each direction.
   bool has_refused_change = false;  ///< For lack of capacity, at any time.
   Bottleneck bottleneck;            ///< Of the last refusal for that reason.
 
@@ -133,17 +134,24 @@ std::vector<Request> list_requests(const World& world, const Network& network,
     const UserProfile profile = world.get_user(user);
     const Vec3 position = world.get_position(user, get_epoch(profile.arrival));
     // As in the ledger, the loss is quantized and excludes rain.
-    const AdmissionLoad load{.tile = get_tile(position),
-                             .terms = schedule.front().terms,
-                             .loss_db = round_up_loss(profile.get_lasting_loss_db(network)),
-                             .is_moving = profile.is_moving};
+    const AdmissionLoad load{
+        .tile = get_tile(position),
+        .terms = schedule.front().terms,
+        .loss_db = round_up_loss(profile.get_lasting_loss_db(network)),
+        .is_moving = profile.is_moving,
+        .uplink_loss = UplinkLoss::from_db(
+            network.get_terminal_type(profile.terminal_type_number).get_uplink_loss_db())};
     requests.push_back({.arrival = profile.arrival,
                         .user = user,
                         .load = cells.assign_cell(load, to_lat_lon(position)),
                         .changes = {schedule.begin() + 1, schedule.end()}});
-    for (const TimedTerms& entry : schedule)
-      requests.back().peak_rate_bps =
-          std::max(requests.back().peak_rate_bps, entry.terms.min_rate_bps);
+    Request& request = requests.back();
+    for (const TimedTerms& entry : schedule) {
+      request.peak_rate_bps = std::max(request.peak_rate_bps, entry.terms.min_rate_bps);
+      const ContractRates rates = entry.terms.get_rates();
+      request.peak_minimums = {std::max(request.peak_minimums.downlink_bps, rates.min_downlink_bps),
+                               std::max(request.peak_minimums.uplink_bps, rates.min_uplink_bps)};
+    }
   }
   // Identifiers are in spatial order, so ties are broken at random.
   std::ranges::sort(requests, {}, [](const Request& request) {
@@ -184,6 +192,7 @@ std::uint64_t compute_increase_bps(const ServiceTerms& previous, const ServiceTe
   if (!is_increase(previous, terms)) return 0;
   ServiceTerms rate_change = previous;
   rate_change.min_rate_bps = terms.min_rate_bps;
+  rate_change.uplink = terms.uplink;
   return terms.min_rate_bps <= previous.min_rate_bps || is_increase(rate_change, terms)
              ? terms.min_rate_bps
              : terms.min_rate_bps - previous.min_rate_bps;
@@ -427,9 +436,12 @@ CapacityEstimate evaluate_requests(const World& world, std::size_t population_in
   for (Request& request : requests) {
     if (world.get_population_index(request.user) != population_index) continue;
     ++estimate.requested_count;
-    estimate.requested_rate_bps += request.peak_rate_bps;
+    const auto [downlink_bps, uplink_bps] = request.peak_minimums;
+    estimate.requested_rate_bps += downlink_bps;
+    estimate.requested_uplink_bps += uplink_bps;
     estimate.has_equal_minimums &=
-        estimate.requested_rate_bps == request.peak_rate_bps * estimate.requested_count;
+        estimate.requested_rate_bps == downlink_bps * estimate.requested_count &&
+        estimate.requested_uplink_bps == uplink_bps * estimate.requested_count;
     if (request.has_refused_change || refused_users.contains(request.user))
       request.verdict = {false, AdmissionReason::no_capacity, request.bottleneck};
     if (request.verdict.admitted) {

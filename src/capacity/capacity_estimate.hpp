@@ -21,6 +21,7 @@ struct CapacityEstimate {
 
   std::uint64_t requested_count = 0;
   std::uint64_t requested_rate_bps = 0;  ///< The sum of the requested minimums.
+  std::uint64_t requested_uplink_bps = 0;
   bool has_equal_minimums = true;
   std::uint64_t admitted_count = 0;
   std::uint64_t unprotected_count = 0;

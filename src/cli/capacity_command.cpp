@@ -75,6 +75,7 @@ Json study_capacity(const CapacityArguments& arguments) {
       {"population", study.get_population().name},
       {"uncovered_share", study.compute_uncovered_share()},
       {"min_rate_kbps", estimate.requested_rate_bps / (1000.0 * estimate.requested_count)},
+      {"min_uplink_kbps", estimate.requested_uplink_bps / (1000.0 * estimate.requested_count)},
       {"has_equal_minimums", estimate.has_equal_minimums},
       {"requested", estimate.requested_count},
       {"admitted", estimate.admitted_count},
@@ -104,8 +105,11 @@ void print_result(const Json& result) {
   const double uncovered_share = result["uncovered_share"];
   if (uncovered_share > 0) fmt::print("{}\n", describe_missing_coverage(name, uncovered_share));
   const std::string_view condition = uncovered_share > 0 ? ", only while covered" : "";
-  fmt::print("{}: {} of {} minimums of {:.7g} kbit/s{} fit{}\n\n", name, result["admitted"].dump(),
-             result["requested"].dump(), result["min_rate_kbps"].get<double>(),
+  const double uplink_kbps = result["min_uplink_kbps"];
+  fmt::print("{}: {} of {} minimums of {:.7g} kbit/s{}{} fit{}\n\n", name,
+             result["admitted"].dump(), result["requested"].dump(),
+             result["min_rate_kbps"].get<double>(),
+             uplink_kbps > 0 ? fmt::format(" down and {:.7g} up", uplink_kbps) : "",
              result["has_equal_minimums"].get<bool>() ? "" : " on average", condition);
   fmt::print("  Capacity        {} minimums{}\n", result["capacity"].dump(), condition);
   fmt::print("  99.9% of time   {} minimums\n", result["capacity_999"].dump());

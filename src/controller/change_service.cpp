@@ -17,6 +17,9 @@ void ChangeService::decide_increase(Proposal& proposal, const AdmissionVerdict& 
 
 void ChangeService::reserve_rate(const Proposal& proposal, std::uint32_t rate_bps) {
   ServiceTerms terms = proposal.entry.terms;
+  // A part of a minimum has the same proportion between its directions.
+  terms.uplink.other_min_bps =
+      std::uint64_t{terms.uplink.other_min_bps} * rate_bps / terms.min_rate_bps;
   terms.min_rate_bps = rate_bps;
   TerminalReport report = proposal.report;
   report.user = environment_.network.get_reservation_id(proposal.entry.user);

@@ -11,7 +11,8 @@ TerminalReport make_location_report(const scheduler::UserState& user) {
           .lon_deg = user.lon_deg,
           .satellite_loss_db = user.satellite_loss_db,
           .cell_loss_db = user.cell_loss_db,
-          .moving = user.moving};
+          .moving = user.moving,
+          .uplink_loss = user.uplink_loss};
 }
 
 LoadRegistry::LoadRegistry(const Environment& environment, ForecastWorker& forecast)
@@ -34,7 +35,8 @@ AdmissionLoad LoadRegistry::make_load(const TerminalReport& location, const Serv
                              .terms = terms,
                              .loss_db = loss_db,
                              .rain_loss_db = location.satellite_loss_db - loss_db,
-                             .is_moving = location.moving},
+                             .is_moving = location.moving,
+                             .uplink_loss = location.uplink_loss},
                             {location.lat_deg, location.lon_deg});
 }
 

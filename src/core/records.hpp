@@ -42,12 +42,19 @@ struct AdmissionRecord {
   std::uint8_t max_links = 0;  ///< If 0, the checker uses this and `protection` from the scenario.
   Protection protection = Protection::shared;
   AdmissionReason change_refusal = AdmissionReason::none;  ///< As in `Answer`.
+  /// All 0 without uplink terms. With them, the two rates above are the paired ones.
+  ContractRates rates{};
+
+  ContractRates get_rates() const {
+    return rates.has_uplink() ? rates : ContractRates{min_rate_bps, max_rate_bps};
+  }
 };
 
 struct DemandRecord {
   Time time{};
   UserId user{};
   std::uint32_t demand_bps = 0;
+  std::uint32_t uplink_demand_bps = 0;
 };
 
 enum class LinkEndReason : std::uint8_t {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <cmath>
 #include <cstdint>
@@ -15,6 +16,20 @@ inline constexpr float loss_steps_per_db = 4;
 inline float round_up_loss(float loss_db) {
   return std::ceil(loss_db * loss_steps_per_db) / loss_steps_per_db;
 }
+
+/// A terminal's receive gain less its transmit gain, both relative to the default terminal.
+struct UplinkLoss {
+  static constexpr float steps_per_db = 2;
+
+  std::int8_t steps = 0;
+
+  /// Rounds up.
+  static UplinkLoss from_db(float loss_db) {
+    return {static_cast<std::int8_t>(std::clamp(std::ceil(loss_db * steps_per_db), -128.F, 127.F))};
+  }
+  float to_db() const { return static_cast<float>(steps) / steps_per_db; }
+  bool operator==(const UplinkLoss&) const = default;
+};
 
 /// The whole state that a terminal tells its leader. Each report replaces the previous one.
 struct TerminalReport {
@@ -32,6 +47,7 @@ struct TerminalReport {
   bool needs_token = false;  ///< Asks for an `admitted` answer with a new token.
   /// The planned grants or links have not matched this state for a while.
   bool underserved = false;
+  UplinkLoss uplink_loss{};
   /// Access nodes that cover the terminal, but whose maps stopped or announce no gateway.
   boost::container::static_vector<AccessNodeId, max_links_per_user> lost_nodes;
 };

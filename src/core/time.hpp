@@ -24,6 +24,20 @@ constexpr Epoch get_epoch(Time time) {
   return get_epoch_start(quotient) > time ? quotient - 1 : quotient;
 }
 
+/// Stores an epoch in 32 bits, from 29 hours before the start for as long as tokens can name one.
+class ShortEpoch {
+ public:
+  // NOLINTBEGIN(google-explicit-constructor): it stands for an `Epoch` in packed structures.
+  constexpr ShortEpoch(Epoch epoch) : biased_epoch_(static_cast<std::uint32_t>(epoch + bias)) {}
+  constexpr operator Epoch() const { return biased_epoch_ - bias; }
+  // NOLINTEND(google-explicit-constructor)
+
+ private:
+  static constexpr Epoch bias = 1 << 20;
+
+  std::uint32_t biased_epoch_;
+};
+
 constexpr double to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }

@@ -44,8 +44,12 @@ wire::UserSnapshot describe_row(const wire::Customer& row, Time now) {
                             to_service_terms(row.desired_terms()) != terms));
   snapshot.set_change_refusal(row.change_refusal());
   if (row.decision().has_bottleneck()) *snapshot.mutable_bottleneck() = row.decision().bottleneck();
-  if (row.requests_admission())
-    snapshot.set_demand_bps(std::max(terms.limit_rate(row.demand_bps()), terms.min_rate_bps));
+  if (row.requests_admission()) {
+    const DuplexRate demand =
+        terms.get_rates().clamp_rate({row.demand_bps(), row.uplink_demand_bps()});
+    snapshot.set_demand_bps(demand.downlink_bps);
+    snapshot.set_uplink_demand_bps(demand.uplink_bps);
+  }
   return snapshot;
 }
 
@@ -59,6 +63,7 @@ void add_live_state(const wire::UserSnapshot& live, wire::UserSnapshot& snapshot
     return snapshot.clear_is_stale();
   }
   *snapshot.mutable_links() = live.links();
+  snapshot.set_uplink_rate_bps(live.uplink_rate_bps());
   if (snapshot.state() != admitted_state ||
       (live.state() != admitted_state && live.state() != suspended_state)) {
     return;

@@ -14,6 +14,8 @@ std::string_view get_bottleneck_name(BottleneckKind kind) {
       return "feeder";
     case BottleneckKind::gateway:
       return "gateway";
+    case BottleneckKind::uplink:
+      return "uplink";
   }
   return "unknown";
 }

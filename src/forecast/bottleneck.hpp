@@ -15,6 +15,7 @@ enum class BottleneckKind : std::uint8_t {
   cell,
   feeder,
   gateway,
+  uplink,  ///< The return carriers of satellites, or the power of the terminal.
 };
 
 /// What lacks the capacity for a minimum.

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "core/report.hpp"
 #include "core/service.hpp"
 #include "core/time.hpp"
 #include "core/tunables.hpp"
@@ -29,6 +30,7 @@ struct AdmissionLoad {
   float backup_cell_snr_db = cell_edge_snr_db;
   /// The user can leave its cells at any time, so they take none of its load off satellites.
   bool is_moving = false;
+  UplinkLoss uplink_loss{};
 
   bool operator==(const AdmissionLoad&) const = default;
 };

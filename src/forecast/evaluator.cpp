@@ -116,6 +116,8 @@ Evaluation Evaluator::evaluate_minimum(TileAccount& account, const AdmissionLoad
     return make_refusal(AdmissionReason::no_protection);
   const auto refuse_for = [&](Bottleneck bottleneck) {
     bottleneck.epoch = std::max(bottleneck.epoch, reservations_.get_epoch());
+    if (bottleneck.kind == BottleneckKind::downlink && unit_costs_.is_sized_for_uplink(load))
+      bottleneck.kind = BottleneckKind::uplink;
     return make_refusal(AdmissionReason::no_capacity, bottleneck);
   };
   if (const std::optional<Bottleneck> bottleneck = test_other_limits(account, load))
@@ -142,6 +144,8 @@ std::optional<Bottleneck> Evaluator::test_other_limits(const TileAccount& accoun
   if (load.cell && outlook.min_path_count < 2 && !cell_budgets_.fits_cell_alone(load))
     return Bottleneck{BottleneckKind::cell, outlook.sparsest_epoch, to_index(*load.cell)};
   if (!needs_satellites(account, load)) {
+    if (unit_costs_.lacks_power_for_cell(load))
+      return Bottleneck{BottleneckKind::uplink, outlook.sparsest_epoch};
     if (const std::optional<AccessNodeId> cell = cell_budgets_.find_full_backup(load))
       return Bottleneck{BottleneckKind::cell, outlook.sparsest_epoch, to_index(*cell)};
   } else if (const BottleneckKind kind = test_link_limit(account, load);

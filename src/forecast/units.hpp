@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "forecast/capacity_forecast.hpp"
+#include "radio/uplink.hpp"
 
 namespace skylease::forecast {
 
@@ -70,6 +71,10 @@ class UnitCosts {
 
   /// Returns the least that a whole beam carries for the minimum of `load` at the SNR of a bin.
   double get_beam_rate_bps(const AdmissionLoad& load, double bin_snr_db) const;
+  /// True if the uplink of `load` determines the size of its floors on a typical satellite.
+  bool is_sized_for_uplink(const AdmissionLoad& load) const;
+  /// True if no modulation carries the uplink minimum of `load` to its cell.
+  bool lacks_power_for_cell(const AdmissionLoad& load) const;
 
  private:
   static constexpr int max_loss_db = 24;
@@ -86,19 +91,24 @@ class UnitCosts {
     return get_bin_snr_db(index) - max_loss_db;
   }
 
-  const Table& get_min_rate_table(const ServiceTerms& terms);
-  /// Returns the most that the minimum takes at any of `bandwidths`, and raises `backhaul_kbps`
+  /// Returns the CQI of a floor of `load` on a satellite whose downlink supports `cqi`.
+  Cqi size_floor(const AdmissionLoad& load, const ReturnCarrier& carrier, Cqi cqi) const;
+  /// Returns the loss of the uplink to satellites beyond the downlink's, with the margin as rain.
+  double get_charged_uplink_loss_db(const AdmissionLoad& load) const;
+  const Table& get_min_rate_table(const AdmissionLoad& load);
+  /// Returns the most that the minimum takes on any of `carriers`, and raises `backhaul_kbps`
   /// likewise.
   std::vector<double> compute_min_rate_units(const ServiceTerms& terms,
-                                             std::span<const Bandwidth> bandwidths,
-                                             double& backhaul_kbps) const;
+                                             std::span<const ReturnCarrier> carriers,
+                                             double uplink_loss_db, double& backhaul_kbps) const;
 
   double fade_margin_db_;
   int bin_offset_db_;
   int table_size_;
-  std::vector<Bandwidth> bandwidths_;  ///< Of the satellites, ascending.
+  std::vector<ReturnCarrier> carriers_;  ///< Of the satellites.
   Table best_effort_table_{};
-  boost::unordered_flat_map<std::uint64_t, Table> min_rate_tables_;
+  /// The second part of a key is 0 without an uplink minimum.
+  boost::unordered_flat_map<std::pair<std::uint64_t, std::uint64_t>, Table> min_rate_tables_;
 };
 
 }  // namespace skylease::forecast

@@ -2,6 +2,7 @@
 // between consecutive rows. The value of a string is its length, and the bytes follow the column.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -26,14 +27,17 @@ struct Schema<AdmissionRecord> {
   static auto tie_columns(auto& row) {
     return std::tie(row.time, row.user, row.sequence, row.min_rate_bps, row.event, row.reason,
                     row.priority, row.admission_epoch, row.max_rate_bps, row.weight, row.max_links,
-                    row.protection, row.change_refusal);
+                    row.protection, row.change_refusal, row.rates.min_downlink_bps,
+                    row.rates.max_downlink_bps, row.rates.min_uplink_bps, row.rates.max_uplink_bps);
   }
 };
 
 template <>
 struct Schema<DemandRecord> {
   static constexpr BlockType block_type = BlockType::demand;
-  static auto tie_columns(auto& row) { return std::tie(row.time, row.user, row.demand_bps); }
+  static auto tie_columns(auto& row) {
+    return std::tie(row.time, row.user, row.demand_bps, row.uplink_demand_bps);
+  }
 };
 
 template <>
@@ -137,6 +141,20 @@ inline constexpr std::size_t version_2_column_count = SIZE_MAX;
 template <>
 inline constexpr std::size_t version_2_column_count<AdmissionRecord> = 8;
 
+template <typename Record>
+inline constexpr std::size_t version_4_column_count = SIZE_MAX;
+template <>
+inline constexpr std::size_t version_4_column_count<AdmissionRecord> = 13;
+template <>
+inline constexpr std::size_t version_4_column_count<DemandRecord> = 3;
+
+template <typename Record>
+std::size_t count_stored_columns(std::uint32_t file_version) {
+  return std::min({file_version <= 1 ? version_1_column_count<Record> : SIZE_MAX,
+                   file_version <= 2 ? version_2_column_count<Record> : SIZE_MAX,
+                   file_version <= 4 ? version_4_column_count<Record> : SIZE_MAX});
+}
+
 template <typename Field>
 std::uint64_t to_bits(Field field) {
   if constexpr (std::is_same_v<Field, Time>) {
@@ -208,8 +226,7 @@ template <typename Record>
 void decode_rows(std::string_view payload, std::uint32_t file_version, std::span<Record> rows) {
   std::size_t column_index = 0;
   visit_columns<Record>([&](auto get_field) {
-    if (file_version == 1 && column_index++ >= version_1_column_count<Record>) return;
-    if (file_version == 2 && column_index++ >= version_2_column_count<Record>) return;
+    if (column_index++ >= count_stored_columns<Record>(file_version)) return;
     std::uint64_t bits = 0;
     for (Record& row : rows) {
       bits += consume_difference(payload);

@@ -1,5 +1,7 @@
 #include "protocol/charge_rows.hpp"
 
+#include <functional>
+
 #include "protocol/term_changes.hpp"
 
 namespace skylease {
@@ -17,8 +19,15 @@ std::optional<HoldVerdict> RowCodec<HoldVerdict>::decode_row(const Values& value
 
 LedgerEntry make_hold(LedgerEntry request, const LedgerEntry* current) {
   if (!current || !current->is_served()) return request;
-  request.terms.max_rate_bps = 0;
-  request.terms.min_rate_bps = std::max(request.terms.min_rate_bps, current->terms.min_rate_bps);
+  const ServiceTerms requested = request.terms;
+  const auto get_higher = [&](auto get_value) {
+    return std::max(std::invoke(get_value, requested), std::invoke(get_value, current->terms));
+  };
+  const std::uint32_t min_downlink_bps =
+      get_higher([](const ServiceTerms& terms) { return terms.get_rates().min_downlink_bps; });
+  request.terms.set_rates({.min_downlink_bps = min_downlink_bps,
+                           .min_uplink_bps = get_higher(&ServiceTerms::get_min_uplink_bps)},
+                          get_higher(&ServiceTerms::get_uplink_ratio));
   if (has_dedicated_copy(current->terms)) {
     request.terms.protection = Protection::dedicated;
     request.terms.max_links = current->terms.max_links;

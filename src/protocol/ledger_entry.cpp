@@ -42,6 +42,7 @@ void LedgerEntry::set_report(const TerminalReport& report) {
   loss_db = std::min(report.satellite_loss_db, report.cell_loss_db);
   rain_loss_db = report.satellite_loss_db - loss_db;
   moving = report.moving;
+  uplink_loss = report.uplink_loss;
 }
 
 TerminalReport LedgerEntry::make_report() const {
@@ -52,7 +53,8 @@ TerminalReport LedgerEntry::make_report() const {
           .lon_deg = lon_deg,
           .satellite_loss_db = loss_db + (terms.min_rate_bps > 0 ? rain_loss_db : 0),
           .cell_loss_db = loss_db,
-          .moving = moving};
+          .moving = moving,
+          .uplink_loss = uplink_loss};
 }
 
 }  // namespace skylease

@@ -28,6 +28,7 @@ struct LedgerEntry {
   float loss_db = 0;
   float rain_loss_db = 0;  ///< The further loss on satellite links. It counts only for a minimum.
   bool moving = false;
+  UplinkLoss uplink_loss{};
   /// Why the request `sequence` did not replace `terms`, or `none`.
   AdmissionReason change_refusal = AdmissionReason::none;
   /// When a leader admitted the user, or last raised its minimum. In a history, 0 means unknown.
@@ -47,5 +48,8 @@ struct LedgerEntry {
 };
 
 SKYLEASE_DECLARE_ROW_CODEC(LedgerEntry, 24);
+
+template <>
+struct RowTail<LedgerEntry> : RowTail<AdmissionRequest> {};
 
 }  // namespace skylease

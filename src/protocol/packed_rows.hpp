@@ -8,6 +8,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "core/node.hpp"
@@ -25,6 +26,16 @@ inline constexpr std::size_t row_budget_bytes = max_payload_bytes - 200;
 /// Values&)`.
 template <typename Row>
 struct RowCodec;
+
+/// Some rows can continue with a *tail*, which a bit of one of their values announces. A program
+/// that does not know the tail finds that value out of range. A specialization has `flag_index`,
+/// `flag_mask`, `static std::optional<Tail> get_tail(const Row&)` and
+/// `static void set_tail(Row&, const Tail&)`, where `Tail` has a `RowCodec`.
+template <typename Row>
+struct RowTail {};
+
+template <typename Row>
+concept HasTail = requires { typename RowTail<Row>::Tail; };
 
 template <std::size_t head_size, std::size_t tail_size>
 auto join_values(const std::array<std::uint32_t, head_size>& head,
@@ -44,11 +55,10 @@ auto split_values(const std::array<std::uint32_t, size>& values) {
   return parts;
 }
 
-/// Returns the number of bytes that the row takes on the wire.
-template <typename Row>
-std::size_t append_row(PackedValues& packed, const Row& row) {
+/// Returns the number of bytes that `values` take on the wire.
+template <std::size_t size>
+std::size_t append_values(PackedValues& packed, const std::array<std::uint32_t, size>& values) {
   std::size_t byte_count = 0;
-  const auto values = RowCodec<Row>::encode_row(row);
   packed.Add(values.begin(), values.end());
   for (const std::uint32_t value : values) {
     byte_count += google::protobuf::io::CodedOutputStream::VarintSize32(value);
@@ -56,16 +66,47 @@ std::size_t append_row(PackedValues& packed, const Row& row) {
   return byte_count;
 }
 
+/// Returns the number of bytes that the row takes on the wire.
+template <typename Row>
+std::size_t append_row(PackedValues& packed, const Row& row) {
+  auto values = RowCodec<Row>::encode_row(row);
+  if constexpr (HasTail<Row>) {
+    if (const auto tail = RowTail<Row>::get_tail(row)) {
+      values[RowTail<Row>::flag_index] |= RowTail<Row>::flag_mask;
+      const std::size_t byte_count = append_values(packed, values);
+      return byte_count + append_row(packed, *tail);
+    }
+  }
+  return append_values(packed, values);
+}
+
+/// Removes the first row from `input`. Returns nothing if it is incomplete or out of range.
+template <typename Row>
+std::optional<Row> consume_row(std::span<const std::uint32_t>& input) {
+  typename RowCodec<Row>::Values values;
+  if (input.size() < values.size()) return std::nullopt;
+  std::copy_n(input.begin(), values.size(), values.begin());
+  input = input.subspan(values.size());
+  if constexpr (HasTail<Row>) {
+    if (std::uint32_t& flags = values[RowTail<Row>::flag_index]; flags & RowTail<Row>::flag_mask) {
+      flags &= ~RowTail<Row>::flag_mask;
+      std::optional<Row> row = RowCodec<Row>::decode_row(values);
+      const auto tail = consume_row<typename RowTail<Row>::Tail>(input);
+      if (!row || !tail) return std::nullopt;
+      RowTail<Row>::set_tail(*row, *tail);
+      return row;
+    }
+  }
+  return RowCodec<Row>::decode_row(values);
+}
+
 /// Returns nothing if any row is incomplete or out of range.
 template <typename Row>
 std::optional<std::vector<Row>> decode_rows(const PackedValues& packed) {
-  typename RowCodec<Row>::Values values;
-  if (packed.size() % values.size() != 0) return std::nullopt;
   std::vector<Row> rows;
-  rows.reserve(packed.size() / values.size());
-  for (auto next = packed.begin(); next != packed.end(); next += values.size()) {
-    std::copy_n(next, values.size(), values.begin());
-    std::optional<Row> row = RowCodec<Row>::decode_row(values);
+  rows.reserve(packed.size() / std::tuple_size_v<typename RowCodec<Row>::Values>);
+  for (std::span<const std::uint32_t> input(packed.data(), packed.size()); !input.empty();) {
+    std::optional<Row> row = consume_row<Row>(input);
     if (!row) return std::nullopt;
     rows.push_back(std::move(*row));
   }

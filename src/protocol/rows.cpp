@@ -15,6 +15,7 @@ constexpr double steps_per_degree = 1e4;
 constexpr std::uint32_t floor_kind_factor = 8;
 constexpr std::uint32_t lease_weight_factor = 4;
 constexpr float max_loss_db = 60;
+constexpr int uplink_loss_shift = 8;
 
 std::uint32_t encode_angle(double angle_deg, double offset_deg) {
   return static_cast<std::uint32_t>(std::lround((angle_deg + offset_deg) * steps_per_degree));
@@ -51,7 +52,8 @@ auto RowCodec<TerminalReport>::encode_row(const TerminalReport& row) -> Values {
           encode_angle(row.lon_deg, 180),
           encode_loss(row.satellite_loss_db),
           encode_loss(row.cell_loss_db),
-          encode_flags(row.moving, row.underserved, row.needs_token),
+          encode_flags(row.moving, row.underserved, row.needs_token) |
+              static_cast<std::uint8_t>(row.uplink_loss.steps) << uplink_loss_shift,
           encode_lost_node(0),
           encode_lost_node(1),
           encode_lost_node(2)};
@@ -74,7 +76,8 @@ std::optional<TerminalReport> RowCodec<TerminalReport>::decode_row(const Values&
                         .cell_loss_db = decode_loss(cell_loss),
                         .moving = (flags & 1) != 0,
                         .needs_token = (flags & 4) != 0,
-                        .underserved = (flags & 2) != 0};
+                        .underserved = (flags & 2) != 0,
+                        .uplink_loss = {static_cast<std::int8_t>(flags >> uplink_loss_shift)}};
   if (next_tile > 0) report.next_tile = to_id<TileId>(next_tile - 1);
   for (const std::uint32_t lost : {first_lost, second_lost, third_lost}) {
     if (lost > max_short_id) return std::nullopt;
@@ -106,6 +109,22 @@ std::optional<ServiceTerms> RowCodec<ServiceTerms>::decode_row(const Values& val
     return std::nullopt;
   }
   return terms;
+}
+
+auto RowCodec<UplinkTerms>::encode_row(const UplinkTerms& row) -> Values {
+  return {row.other_min_bps, row.other_max_bps,
+          encode_flags(row.determines_minimum, row.determines_maximum) | row.ratio_steps << 2};
+}
+
+std::optional<UplinkTerms> RowCodec<UplinkTerms>::decode_row(const Values& values) {
+  const auto [other_min_bps, other_max_bps, options] = values;
+  const std::uint32_t ratio_steps = options >> 2;
+  if (ratio_steps < UplinkTerms::ratio_steps_per_one ||
+      ratio_steps > std::numeric_limits<std::uint8_t>::max()) {
+    return std::nullopt;
+  }
+  return UplinkTerms{other_min_bps, other_max_bps, static_cast<std::uint8_t>(ratio_steps),
+                     (options & 1) != 0, (options & 2) != 0};
 }
 
 auto RowCodec<AdmissionRequest>::encode_row(const AdmissionRequest& row) -> Values {

@@ -44,6 +44,7 @@ struct Answer {
 };
 
 SKYLEASE_DECLARE_ROW_CODEC(ServiceTerms, 3);
+SKYLEASE_DECLARE_ROW_CODEC(UplinkTerms, 3);
 SKYLEASE_DECLARE_ROW_CODEC(TerminalReport, 12);
 SKYLEASE_DECLARE_ROW_CODEC(AdmissionRequest, 17);
 SKYLEASE_DECLARE_ROW_CODEC(OverdueRequest, 3);
@@ -52,6 +53,28 @@ SKYLEASE_DECLARE_ROW_CODEC(UserId, 1);
 SKYLEASE_DECLARE_ROW_CODEC(UserLease, 8);
 SKYLEASE_DECLARE_ROW_CODEC(BeamLevel, 2);
 SKYLEASE_DECLARE_ROW_CODEC(ForeignLoad, 4);
+
+/// The tail of a row whose terms end at `options_index`.
+template <std::size_t options_index>
+struct UplinkTermsTail {
+  using Tail = UplinkTerms;
+  static constexpr std::size_t flag_index = options_index;
+  static constexpr std::uint32_t flag_mask = 1024;
+
+  static std::optional<UplinkTerms> get_tail(const ServiceTerms& terms) {
+    return terms.has_uplink() ? std::optional(terms.uplink) : std::nullopt;
+  }
+  static std::optional<UplinkTerms> get_tail(const auto& row) { return get_tail(row.terms); }
+  static void set_tail(ServiceTerms& terms, const UplinkTerms& tail) { terms.uplink = tail; }
+  static void set_tail(auto& row, const UplinkTerms& tail) { set_tail(row.terms, tail); }
+};
+
+template <>
+struct RowTail<ServiceTerms> : UplinkTermsTail<2> {};
+template <>
+struct RowTail<AdmissionRequest> : UplinkTermsTail<16> {};
+template <>
+struct RowTail<Answer> : UplinkTermsTail<9> {};
 
 /// One term of a plan's digest: `hash = mix_bits(hash + low + (high << 32))` over the four pairs
 /// (low, high) of the lease's row, starting from 1.

@@ -12,6 +12,7 @@ inline bool has_dedicated_copy(const ServiceTerms& terms) {
 inline bool is_increase(const ServiceTerms& current, const ServiceTerms& requested) {
   return requested.min_rate_bps > 0 &&
          (requested.min_rate_bps > current.min_rate_bps ||
+          requested.get_min_uplink_bps() > current.get_min_uplink_bps() ||
           requested.max_links < current.max_links ||
           (has_dedicated_copy(requested) && !has_dedicated_copy(current)) ||
           (requested.require_protection && !current.require_protection));

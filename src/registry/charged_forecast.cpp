@@ -23,7 +23,8 @@ AdmissionLoad ChargedForecast::make_load(const LedgerEntry& entry) {
                              .terms = entry.terms,
                              .loss_db = entry.loss_db,
                              .rain_loss_db = entry.rain_loss_db,
-                             .is_moving = entry.moving},
+                             .is_moving = entry.moving,
+                             .uplink_loss = entry.uplink_loss},
                             {entry.lat_deg, entry.lon_deg});
 }
 

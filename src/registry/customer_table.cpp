@@ -152,6 +152,7 @@ Outcome CustomerTable::apply_change(const wire::ChangeOperation& operation, Time
   if (change.has_creation()) ranges_.at(operation.range_first_user()).set_next_user(row.user() + 1);
   if (change.has_fleet()) row.set_fleet(change.fleet());
   if (change.has_demand_bps()) row.set_demand_bps(change.demand_bps());
+  if (change.has_uplink_demand_bps()) row.set_uplink_demand_bps(change.uplink_demand_bps());
   customer::RowEditor editor(row, get_min_generation());
   if (change.has_position()) {
     editor.move_terminal(change.position(), to_id<TileId>(operation.tile()),

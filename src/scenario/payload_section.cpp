@@ -7,6 +7,7 @@
 
 #include "core/errors.hpp"
 #include "scenario/names.hpp"
+#include "topology/uplink.hpp"
 
 namespace skylease::input {
 namespace {
@@ -26,7 +27,8 @@ std::optional<Bandwidth> read_bandwidth(const TableReader& table, std::string_vi
 
 Payload read_payload(const TableReader& table, NameRegistry& names) {
   table.check_keys({"name", "beam_columns", "beam_rows", "bandwidth_mhz", "zenith_snr_db",
-                    "feeder_gbps", "inter_satellite_links"});
+                    "uplink_bandwidth_mhz", "uplink_zenith_snr_db", "feeder_gbps",
+                    "inter_satellite_links"});
   table.require_keys({"name"});
   Payload payload{names.read_name(table, ""),
                   to_limit_bps(table.read_number("feeder_gbps", feeder_range_gbps))};
@@ -42,16 +44,23 @@ Payload read_payload(const TableReader& table, NameRegistry& names) {
   assign_present(payload.bandwidth, read_bandwidth(table, "bandwidth_mhz"));
   assign_present(payload.zenith_snr_db,
                  table.read_number("zenith_snr_db", {min_zenith_snr_db, max_zenith_snr_db}));
+  assign_present(payload.uplink_bandwidth, read_bandwidth(table, "uplink_bandwidth_mhz"));
+  assign_present(
+      payload.uplink_zenith_snr_db,
+      table.read_number("uplink_zenith_snr_db", {min_uplink_zenith_snr_db, max_zenith_snr_db}));
   return payload;
 }
 
 TerminalType read_terminal_type(const TableReader& table, NameRegistry& names) {
-  table.check_keys({"name", "receive_gain_db", "diameter_wavelengths"});
+  table.check_keys({"name", "receive_gain_db", "transmit_gain_db", "diameter_wavelengths"});
   table.require_keys({"name"});
   TerminalType type{names.read_name(table, "")};
   assign_present(
       type.receive_gain_db,
       table.read_number("receive_gain_db", {min_terminal_gain_db, max_terminal_gain_db}));
+  assign_present(
+      type.transmit_gain_db,
+      table.read_number("transmit_gain_db", {min_terminal_gain_db, max_terminal_gain_db}));
   assign_present(type.diameter_wavelengths,
                  table.read_number("diameter_wavelengths",
                                    {min_diameter_wavelengths, max_diameter_wavelengths}));
@@ -84,6 +93,24 @@ std::optional<std::size_t> read_entry_number(const TableReader& table, std::stri
   std::vector<std::string_view> names(entries.size());
   std::ranges::transform(entries, names.begin(), &Entry::name);
   return 1 + table.find_name(key, *name, names);
+}
+
+void check_uplink_update(const Scenario& current, const Scenario& updated) {
+  const std::vector<ReturnCarrier> carriers =
+      list_return_carriers(current.payloads, current.satellites);
+  for (const Payload& payload : updated.payloads) {
+    const ReturnCarrier carrier = get_return_carrier(payload);
+    const auto is_no_better = [&](const ReturnCarrier& known) {
+      return known.forward_bandwidth == carrier.forward_bandwidth &&
+             known.bandwidth_ratio >= carrier.bandwidth_ratio &&
+             known.snr_offset_db <= carrier.snr_offset_db;
+    };
+    if (std::ranges::any_of(carriers, is_no_better)) continue;
+    throw InputError(fmt::format(
+        "payload {}: uplink_bandwidth_mhz = {}, uplink_zenith_snr_db = {}; the running cluster has "
+        "no payload with so weak an uplink, and its minimums are not charged for it",
+        payload.name, payload.uplink_bandwidth.get_mhz(), payload.uplink_zenith_snr_db));
+  }
 }
 
 }  // namespace
@@ -132,6 +159,7 @@ void check_radio_update(const Scenario& current, const Scenario& updated) {
         "payload {}: zenith_snr_db = {}; the running cluster plans interference for at most {}",
         payload.name, payload.zenith_snr_db, max_snr_db));
   }
+  check_uplink_update(current, updated);
   for (const TerminalType& type : updated.terminal_types) {
     const auto covers_type = [&](const TerminalType& known) {
       return type.receive_gain_db <= known.receive_gain_db &&

@@ -45,9 +45,16 @@ ListedUser read_user(const Record& record, std::span<const TerminalType> types) 
                   read_integer(record, "share_weight", share_weight_range)};
   // Without types, the field is one of the many that a list can have for other purposes.
   if (!types.empty()) user.terminal_type_number = read_terminal_type(record, types);
-  if (const auto problem =
-          find_rate_limit_problem(user.min_rate_kbps.value_or(0), user.max_rate_kbps.value_or(0)))
-    record.reject_field("max_rate_kbps", *problem);
+  user.min_uplink_kbps = read_rate_kbps(record, uplink_keys.minimum);
+  user.max_uplink_kbps = read_rate_kbps(record, uplink_keys.maximum);
+  const auto check_limit = [&](const RateKeys& keys, std::optional<double> min_kbps,
+                               std::optional<double> max_kbps) {
+    if (const auto problem =
+            find_rate_limit_problem(keys, min_kbps.value_or(0), max_kbps.value_or(0)))
+      record.reject_field(keys.maximum, *problem);
+  };
+  check_limit(downlink_keys, user.min_rate_kbps, user.max_rate_kbps);
+  check_limit(uplink_keys, user.min_uplink_kbps, user.max_uplink_kbps);
   return user;
 }
 
@@ -103,9 +110,12 @@ void read_population_file(const TableReader& table, PopulationSpec& spec, Scenar
                              spec.count <= features.size() + skipped.size() - first_skipped_index;
   if (has_terms || (has_unweighted_points && spec.count == 0)) {
     if (spec.count != 0 && !count_matches) {
-      table.reject_key("count", fmt::format("the file has the field min_rate_kbps, so each of its "
-                                            "{} records is one user; remove this key",
-                                            features.size()));
+      table.reject_key("count",
+                       fmt::format("the file has the field {}, so each of its "
+                                   "{} records is one user; remove this key",
+                                   has_field(features, uplink_keys.minimum) ? uplink_keys.minimum
+                                                                            : downlink_keys.minimum,
+                                   features.size()));
     }
     table.forbid_keys({"vehicles"}, "each record of the file is one user with its own position");
     spec.spread_km = 0;
@@ -115,7 +125,8 @@ void read_population_file(const TableReader& table, PopulationSpec& spec, Scenar
               spec.count == features.size() + file.unusable_count)) {
     add_users(table, features, spec, scenario);
   } else {
-    for (const char* key : {"min_rate_kbps", "priority", "max_rate_kbps", "terminal_type"}) {
+    for (const char* key : {"min_rate_kbps", "priority", "max_rate_kbps", "min_uplink_kbps",
+                            "max_uplink_kbps", "terminal_type"}) {
       if (!has_field(features, key)) continue;
       scenario.warnings.push_back(fmt::format(
           "{}: {}: the field {} is unused, because the records are places or routes and not users",

@@ -66,6 +66,23 @@ const Unit* find_stated_unit(std::string_view key, const std::string& heading) {
                   stem == "min_rate_" ? ", and likewise for max_rate_UNIT" : ""));
 }
 
+std::vector<std::string> list_rate_names(const BoundWords& words) {
+  return {words.abbreviation + "_rate", words.adjective + "_rate", words.acronym};
+}
+
+/// Returns names such as `min_uplink` and `min_uplink_rate`.
+std::vector<std::string> list_directed_names(const BoundWords& words,
+                                             std::initializer_list<std::string_view> directions) {
+  std::vector<std::string> names;
+  for (const std::string_view direction : directions) {
+    for (const std::string& bound : {words.abbreviation, words.adjective}) {
+      names.insert(names.end(), {fmt::format("{}_{}", bound, direction),
+                                 fmt::format("{}_{}_rate", bound, direction)});
+    }
+  }
+  return names;
+}
+
 }  // namespace
 
 Column make_quantity_column(const std::string& key, std::vector<std::string> names) {
@@ -77,6 +94,25 @@ Column make_quantity_column(const std::string& key, std::vector<std::string> nam
   }
   column.qualifiers.emplace_back("in");
   return column;
+}
+
+Column make_downlink_column(const std::string& key, const BoundWords& words) {
+  std::vector<std::string> names = list_rate_names(words);
+  for (const std::string& name : list_directed_names(words, {"downlink", "download", "down"}))
+    names.push_back(name);
+  Column column = make_quantity_column(key, std::move(names));
+  column.qualifiers.insert(column.qualifiers.end(),
+                           {"downlink", "download", "downstream", "down", "forward", "dl"});
+  return column;
+}
+
+Column make_uplink_column(const std::string& key, const BoundWords& words) {
+  std::vector<std::string> names = list_directed_names(words, {"uplink", "upload", "up"});
+  for (const std::string& name : list_rate_names(words)) {
+    for (const char* direction : {"uplink", "upload", "upstream", "up", "return", "ul"})
+      names.insert(names.end(), {name + direction, direction + name});
+  }
+  return make_quantity_column(key, std::move(names));
 }
 
 std::vector<std::pair<std::string, const Unit*>> list_unit_keys(const Column& column) {
@@ -106,7 +142,7 @@ const Unit& find_column_unit(const Column& column, const std::string& heading,
 void check_unused_heading(const Column& column, const std::string& heading,
                           std::string_view location) {
   static const boost::regex rate(
-      R"( ([kmgt]?bps|[kmgt]bits?|[kmgt]b s|bandwidth|bit ?rate|throughput|cir)"
+      R"( ([kmgt]?bps|[kmgt]bits?|[kmgt]b s|bandwidth|bit ?rate|throughput|cir|mir)"
       R"(|(min|max|minimum|maximum|guaranteed|committed|peak|data) ?rate) )");
   static const boost::regex radius(R"( radius | range (k?m|mi|miles|meters|metres) |^ +range +$)");
   const bool states_rate = is_rate(column.key);

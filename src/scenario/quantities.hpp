@@ -15,6 +15,18 @@ struct Unit {
 /// Returns the column `key`, such as `radius_km`, whose heading is one of `names` with any unit.
 Column make_quantity_column(const std::string& key, std::vector<std::string> names);
 
+/// The words that name a minimum or a maximum rate.
+struct BoundWords {
+  std::string abbreviation;  ///< Such as `min`.
+  std::string adjective;     ///< Such as `minimum`.
+  std::string acronym;       ///< Such as `cir`.
+};
+
+/// Returns a rate column whose heading names no direction, or the downlink.
+Column make_downlink_column(const std::string& key, const BoundWords& words);
+/// Returns a rate column whose heading names the uplink.
+Column make_uplink_column(const std::string& key, const BoundWords& words);
+
 /// Returns the keys of `columns` that select `column`: its own with each unit of its dimension.
 std::vector<std::pair<std::string, const Unit*>> list_unit_keys(const Column& column);
 

@@ -39,10 +39,11 @@ BOOST_DESCRIBE_STRUCT(Interval, (), (low, high))
 BOOST_DESCRIBE_STRUCT(Area, (), (centre, radius_km))
 BOOST_DESCRIBE_STRUCT(Place, (), (position, weight))
 BOOST_DESCRIBE_STRUCT(ListedUser, (),
-                      (name, min_rate_kbps, max_rate_kbps, priority, weight, terminal_type_number))
+                      (name, min_rate_kbps, max_rate_kbps, priority, weight, terminal_type_number,
+                       min_uplink_kbps, max_uplink_kbps))
 BOOST_DESCRIBE_STRUCT(ServiceChange, (),
                       (at_s, share, min_rate_kbps, max_rate_kbps, priority, weight, max_links,
-                       protection, require_protection))
+                       protection, require_protection, min_uplink_kbps, max_uplink_kbps))
 BOOST_DESCRIBE_STRUCT(CircularOrbit, (),
                       (altitude_km, inclination_deg, node_longitude_deg, argument_of_latitude_deg))
 BOOST_DESCRIBE_STRUCT(ElementSet, (),
@@ -54,8 +55,9 @@ BOOST_DESCRIBE_STRUCT(Satellite, (), (name, orbit, updates, lifetime, revision, 
 BOOST_DESCRIBE_STRUCT(Bandwidth, (), (step_count))
 BOOST_DESCRIBE_STRUCT(Payload, (),
                       (name, feeder_bps, has_inter_satellite_links, beam_columns, beam_rows,
-                       bandwidth, zenith_snr_db))
-BOOST_DESCRIBE_STRUCT(TerminalType, (), (name, receive_gain_db, diameter_wavelengths))
+                       bandwidth, zenith_snr_db, uplink_bandwidth, uplink_zenith_snr_db))
+BOOST_DESCRIBE_STRUCT(TerminalType, (),
+                      (name, receive_gain_db, diameter_wavelengths, transmit_gain_db))
 BOOST_DESCRIBE_STRUCT(GatewayMove, (), (first_epoch, position))
 BOOST_DESCRIBE_STRUCT(GatewayInput, (),
                       (name, zone, position, first_epoch, revision, moves, capacity_bps))
@@ -66,7 +68,8 @@ BOOST_DESCRIBE_STRUCT(PopulationSpec, (),
                        require_protection, max_links, priority, weight, max_rate_kbps, changes,
                        demand_kbps, demand_distribution, pareto_shape, activity, activity_start_s,
                        on_s, off_s, arrival_s, departure_s, listed_users, customer_host_count,
-                       terminal_type_number))
+                       terminal_type_number, min_uplink_kbps, min_uplink_fraction, max_uplink_kbps,
+                       uplink_ratio, uplink_demand_kbps))
 BOOST_DESCRIBE_STRUCT(FadeSpec, (), (start, end, area, loss_db, blocked, speed_kmh, heading_deg))
 BOOST_DESCRIBE_STRUCT(RunSpec, (),
                       (start, duration, warmup, seed, max_generator_lag_ms, users_per_host,
@@ -93,12 +96,21 @@ using nlohmann::json;
 /// Version 2 added `listed_users`, and version 3 lifetimes, revisions, gateway moves, customers,
 /// service classes, service changes and interference. Version 4 added backhaul limits; the
 /// `capacity_gbps` of older versions limited nothing. Version 5 added the radio members of
-/// payloads, and terminal types.
+/// payloads, terminal types and the uplink.
 constexpr int format_version = 5;
+
+bool has_uplink(const PopulationSpec& spec) {
+  const auto has_terms = [](const auto& values) {
+    return values.min_uplink_kbps > 0 || values.max_uplink_kbps > 0;
+  };
+  return has_terms(spec) || spec.min_uplink_fraction > 0 || spec.uplink_demand_kbps > 0 ||
+         std::ranges::any_of(spec.listed_users, has_terms) ||
+         std::ranges::any_of(spec.changes, has_terms);
+}
 
 /// Returns the lowest version, from 3, whose programs read all of `scenario`.
 int get_required_version(const Scenario& scenario) {
-  if (!scenario.terminal_types.empty() ||
+  if (!scenario.terminal_types.empty() || std::ranges::any_of(scenario.populations, has_uplink) ||
       !std::ranges::all_of(scenario.payloads, &Payload::has_default_radio))
     return 5;
   const bool has_limits = !scenario.payloads.empty() ||

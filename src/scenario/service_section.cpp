@@ -16,26 +16,36 @@ constexpr std::size_t max_changes_per_population = 256;
 
 KeyList add_terms_keys(KeyList keys) {
   keys.insert(keys.end(), {"protection", "require_protection", "max_links", "priority", "weight",
-                           "max_rate_kbps"});
+                           "max_rate_kbps", "max_uplink_kbps"});
   return keys;
 }
 
-void check_rate_limit(const TableReader& table, double min_rate_kbps, double max_rate_kbps) {
-  if (const auto problem = find_rate_limit_problem(min_rate_kbps, max_rate_kbps))
-    table.reject_key("max_rate_kbps", *problem);
+std::optional<double> read_minimum_kbps(const TableReader& table, const RateKeys& keys) {
+  const std::optional<double> rate_kbps = table.read_number(keys.minimum, rate_range_kbps);
+  if (rate_kbps > 0 && rate_kbps < 1) table.reject_key(keys.minimum, "expected 0, or at least 1");
+  return rate_kbps;
 }
 
-std::optional<std::string> find_rate_limit_problem(double min_rate_kbps, double max_rate_kbps) {
-  const double lowest_kbps = std::max(min_rate_kbps, 1.0);
-  if (max_rate_kbps == 0 || max_rate_kbps >= lowest_kbps) return std::nullopt;
+void check_rate_limit(const TableReader& table, const RateKeys& keys, double min_kbps,
+                      double max_kbps) {
+  if (!table.has_key(keys.maximum)) return;
+  if (const auto problem = find_rate_limit_problem(keys, min_kbps, max_kbps))
+    table.reject_key(keys.maximum, *problem);
+}
+
+std::optional<std::string> find_rate_limit_problem(const RateKeys& keys, double min_kbps,
+                                                   double max_kbps) {
+  const double lowest_kbps = std::max(min_kbps, 1.0);
+  if (max_kbps == 0 || max_kbps >= lowest_kbps) return std::nullopt;
   return fmt::format("expected at least {}{}, or 0 for no limit",
-                     min_rate_kbps > 0 ? "min_rate_kbps = " : "", lowest_kbps);
+                     min_kbps > 0 ? fmt::format("{} = ", keys.minimum) : "", lowest_kbps);
 }
 
 void read_service_changes(const Documents& documents, Scenario& scenario) {
-  const KeyList terms_keys = add_terms_keys({"min_rate_kbps"});
+  const KeyList terms_keys = add_terms_keys({"min_rate_kbps", "min_uplink_kbps"});
   for (const TableReader& table : documents.get_entries("service_changes")) {
-    table.check_keys(add_terms_keys({"population", "at_s", "share", "min_rate_kbps"}));
+    table.check_keys(
+        add_terms_keys({"population", "at_s", "share", "min_rate_kbps", "min_uplink_kbps"}));
     table.require_keys({"population", "at_s"});
     const auto population = std::ranges::find(
         scenario.populations, *table.read_string("population"), &PopulationSpec::name);
@@ -52,12 +62,13 @@ void read_service_changes(const Documents& documents, Scenario& scenario) {
     ServiceChange& change = population->changes.emplace_back();
     change.at_s = *table.read_interval("at_s", time_range_s);
     assign_present(change.share, table.read_number("share", probability_range));
-    change.min_rate_kbps = table.read_number("min_rate_kbps", rate_range_kbps);
-    const double min_rate_kbps = change.min_rate_kbps.value_or(0);
-    if (min_rate_kbps > 0 && min_rate_kbps < 1)
-      table.reject_key("min_rate_kbps", "expected 0, or at least 1");
+    change.min_rate_kbps = read_minimum_kbps(table, downlink_keys);
+    change.min_uplink_kbps = read_minimum_kbps(table, uplink_keys);
     read_terms(table, change);
-    check_rate_limit(table, min_rate_kbps, change.max_rate_kbps.value_or(0));
+    check_rate_limit(table, downlink_keys, change.min_rate_kbps.value_or(0),
+                     change.max_rate_kbps.value_or(0));
+    check_rate_limit(table, uplink_keys, change.min_uplink_kbps.value_or(0),
+                     change.max_uplink_kbps.value_or(0));
   }
 }
 

@@ -79,9 +79,13 @@ template <typename Records>
 bool has_service_terms(Records&& records, std::size_t record_count, const TableReader& table) {
   return std::ranges::any_of(records, [&](const Record& record) {
     // An empty field stands for the population's value.
-    return !record.get_text("min_rate_kbps").empty() ||
-           (record.fields.contains("min_rate_kbps") && is_count_compatible(table, record_count)) ||
-           ((record.fields.contains("priority") || record.fields.contains("max_rate_kbps")) &&
+    const auto states_minimum = [&](std::string_view key) {
+      return !record.get_text(key).empty() ||
+             (record.fields.contains(key) && is_count_compatible(table, record_count));
+    };
+    return states_minimum("min_rate_kbps") || states_minimum("min_uplink_kbps") ||
+           ((record.fields.contains("priority") || record.fields.contains("max_rate_kbps") ||
+             record.fields.contains("max_uplink_kbps")) &&
             !table.has_key("count"));
   });
 }

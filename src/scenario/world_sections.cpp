@@ -6,6 +6,7 @@
 #include "scenario/sections.hpp"
 #include "scenario/service_section.hpp"
 #include "scenario/site_source.hpp"
+#include "topology/uplink.hpp"
 
 namespace skylease::input {
 namespace {
@@ -60,28 +61,45 @@ void read_movement(const TableReader& table, PopulationSpec& spec) {
                  table.read_integer("vehicles", {1, static_cast<double>(spec.count)}));
 }
 
+void read_uplink_fraction(const TableReader& table, PopulationSpec& spec) {
+  assign_present(spec.min_uplink_fraction, table.read_number("min_uplink_fraction", {0, 100}));
+}
+
 void read_service(const TableReader& table, PopulationSpec& spec) {
   assign_present(spec.min_rate_kbps, table.read_number("min_rate_kbps", rate_range_kbps));
-  const bool has_rate = table.has_key("min_rate_kbps") && spec.min_rate_kbps > 0;
+  assign_present(spec.min_uplink_kbps, read_minimum_kbps(table, uplink_keys));
+  if (table.has_key("min_uplink_kbps")) {
+    table.forbid_keys({"min_uplink_fraction"}, "this key conflicts with `min_uplink_kbps`");
+    spec.min_uplink_fraction = 0;
+  }
+  read_uplink_fraction(table, spec);
+  const bool has_uplink = spec.min_uplink_kbps > 0;
+  if (has_uplink && !table.has_key("min_rate_kbps") && !table.has_key("min_rate_share"))
+    spec.min_rate_kbps = 0;
+  const bool has_rate = has_uplink || (table.has_key("min_rate_kbps") && spec.min_rate_kbps > 0);
   spec.min_rate_share =
       table.read_number("min_rate_share", probability_range).value_or(has_rate ? 1 : 0);
-  if (spec.min_rate_share > 0 && spec.min_rate_kbps < 1) {
+  if (spec.min_rate_share > 0 && spec.min_rate_kbps < 1 &&
+      (!has_uplink || spec.min_rate_kbps > 0)) {
     table.reject_key("min_rate_kbps", "expected at least 1 unless min_rate_share = 0");
   }
 }
 
-PopulationSpec read_population_defaults(const Documents& documents) {
-  PopulationSpec defaults;
+PopulationSpec read_population_defaults(const Documents& documents, const Scenario& scenario) {
+  PopulationSpec defaults{.uplink_ratio = get_uplink_ratio(scenario.payloads)};
   for (const TableReader& table : documents.get_sections("population_defaults")) {
-    table.check_keys(add_terms_keys({}));
+    table.check_keys(add_terms_keys({"min_uplink_fraction"}));
+    read_uplink_fraction(table, defaults);
     read_terms(table, defaults);
-    check_rate_limit(table, 0, defaults.max_rate_kbps);
+    check_rate_limit(table, downlink_keys, 0, defaults.max_rate_kbps);
+    check_rate_limit(table, uplink_keys, 0, defaults.max_uplink_kbps);
   }
   return defaults;
 }
 
 void read_traffic(const TableReader& table, PopulationSpec& spec) {
   assign_present(spec.demand_kbps, table.read_number("demand_kbps", rate_range_kbps));
+  assign_present(spec.uplink_demand_kbps, table.read_number("uplink_demand_kbps", rate_range_kbps));
   assign_present(spec.demand_distribution,
                  table.read_enum<DemandDistribution>("demand_distribution", distribution_names));
   assign_present(spec.pareto_shape, table.read_number("pareto_shape", {1.1, 100}));
@@ -115,17 +133,34 @@ void check_population_limits(const TableReader& table, const Scenario& scenario,
 }  // namespace
 
 void read_populations(const Documents& documents, Scenario& scenario) {
-  const PopulationSpec defaults = read_population_defaults(documents);
+  const PopulationSpec defaults = read_population_defaults(documents, scenario);
   NameRegistry names;
   std::int64_t user_count = 0;
   for (const TableReader& table : documents.get_entries("populations")) {
-    check_site_keys(table, add_terms_keys({"name",          "kind",          "count",
-                                           "external",      "area",          "route",
-                                           "spread_km",     "speed_kmh",     "heading_deg",
-                                           "vehicles",      "terminal_type", "min_rate_share",
-                                           "min_rate_kbps", "demand_kbps",   "demand_distribution",
-                                           "pareto_shape",  "activity",      "activity_start_s",
-                                           "on_s",          "off_s",         "arrival_s",
+    check_site_keys(table, add_terms_keys({"name",
+                                           "kind",
+                                           "count",
+                                           "external",
+                                           "area",
+                                           "route",
+                                           "spread_km",
+                                           "speed_kmh",
+                                           "heading_deg",
+                                           "vehicles",
+                                           "terminal_type",
+                                           "min_rate_share",
+                                           "min_rate_kbps",
+                                           "demand_kbps",
+                                           "demand_distribution",
+                                           "pareto_shape",
+                                           "activity",
+                                           "activity_start_s",
+                                           "on_s",
+                                           "off_s",
+                                           "arrival_s",
+                                           "min_uplink_kbps",
+                                           "min_uplink_fraction",
+                                           "uplink_demand_kbps",
                                            "departure_s"}));
     PopulationSpec& spec = scenario.populations.emplace_back(defaults);
     spec.name = names.read_name(table, "users");
@@ -146,8 +181,11 @@ void read_populations(const Documents& documents, Scenario& scenario) {
     read_movement(table, spec);
     read_service(table, spec);
     read_terms(table, spec);
-    if (table.has_key("max_rate_kbps"))
-      check_rate_limit(table, spec.min_rate_share > 0 ? spec.min_rate_kbps : 0, spec.max_rate_kbps);
+    const bool has_minimums = spec.min_rate_share > 0;
+    check_rate_limit(table, downlink_keys, has_minimums ? spec.min_rate_kbps : 0,
+                     spec.max_rate_kbps);
+    check_rate_limit(table, uplink_keys, has_minimums ? spec.min_uplink_kbps : 0,
+                     spec.max_uplink_kbps);
     read_traffic(table, spec);
   }
 }

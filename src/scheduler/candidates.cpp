@@ -3,6 +3,7 @@
 #include "core/timing.hpp"
 #include "core/work.hpp"
 #include "radio/link_budget.hpp"
+#include "scheduler/uplink_sizing.hpp"
 #include "topology/beams.hpp"
 
 namespace skylease::scheduler {
@@ -299,6 +300,8 @@ CellRole CandidateFinder::Search::get_cell_role(AccessNodeId node, const Vec3& p
     if (lease.cap_units > 0) candidate.share_units = beam.water.get_level();
     if (candidate.share_units >= units_per_beam) candidate.idle_units += lease.cap_units;
   }
+  if (user_.terms.has_uplink()) [[unlikely]]
+    size_for_uplink(finder_.network_, user_, finder_.tunables_.fade_margin_db, candidate);
 }
 
 }  // namespace skylease::scheduler

@@ -162,6 +162,7 @@ void Planner::store_report(UserIndex index, const TerminalReport& report, std::u
     views_.request_view(user.next_tile, epoch_, {satellite_sample_size});
   user.satellite_loss_db = report.satellite_loss_db;
   user.cell_loss_db = report.cell_loss_db;
+  user.uplink_loss = report.uplink_loss;
   user.moving = report.moving;
   user.underserved = report.underserved;
   bool lost_link = false;

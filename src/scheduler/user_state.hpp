@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "core/lease.hpp"
+#include "core/report.hpp"
 #include "core/service.hpp"
 #include "core/time.hpp"
 #include "scheduler/inline_vector.hpp"
@@ -74,6 +75,7 @@ struct alignas(64) UserState {
   /// While reserving: how often an access node had no room, and how many links were planned.
   std::uint8_t unmet_count : 4 = 0;
   std::uint8_t reserved_link_count : 4 = 0;
+  UplinkLoss uplink_loss{};
   /// The access node that delivered the last report, through which notices are sent.
   AccessNodeId uplink_node{};
 
@@ -89,13 +91,13 @@ struct alignas(64) UserState {
   TileTable* tile_table = nullptr;  ///< That of `tile`, which the planner owns.
 
   /// When traffic last moved to another access node, or when the reservation began.
-  Epoch last_move_epoch = 0;
+  ShortEpoch last_move_epoch = 0;
   /// When all access nodes in view were last compared, modulo 2^32.
   std::uint32_t last_search_epoch = 0;
   /// When the first link's access node sets, modulo 2^32. In the past unless `FastPath` knows it.
   std::uint32_t first_set_epoch = 0;
   /// `avoided_nodes` are a last resort before this epoch.
-  Epoch avoid_until_epoch = 0;
+  ShortEpoch avoid_until_epoch = 0;
   InlineVector<AccessNodeId, max_links_per_user + 1> avoided_nodes;
   /// When a claim was last adopted, modulo 2^16.
   std::uint16_t adoption_epoch = 0;

@@ -132,7 +132,8 @@ void AdmissionClient::record_answer(const Answer& answer, AdmissionEvent event) 
   context_.get_history().add_record(AdmissionRecord{
       clock_.get_time(), answer.user, answer.sequence, terms.min_rate_bps, event, answer.reason,
       terms.priority, has_rank ? answer.token->admission_epoch : 0, terms.max_rate_bps,
-      terms.weight, terms.max_links, terms.protection, answer.change_refusal});
+      terms.weight, terms.max_links, terms.protection, answer.change_refusal,
+      terms.has_uplink() ? terms.get_rates() : ContractRates{}});
 }
 
 void AdmissionClient::start_sequence(Terminal& terminal, Phase phase) {

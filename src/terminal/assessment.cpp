@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "core/timing.hpp"
+#include "terminal/floor_radio.hpp"
 
 namespace skylease::terminal {
 namespace {
@@ -50,12 +51,12 @@ std::uint64_t get_rate_bps(const Grant& grant) {
 
 /// Returns a number of epochs for which `beams`, which support `cqi` now, continue to.
 /// The signal of a pass has one maximum, so it suffices to test the end of an interval.
-Epoch LinkAssessor::find_horizon(const Link& link, BeamMask beams, Cqi cqi) const {
+Epoch LinkAssessor::find_horizon(Radio& radio, const Link& link, BeamMask beams, Cqi cqi) const {
   const bool checks_intervals = link.grant.floor.unit_count > 0 || cqi < dip_tolerant_cqi;
   for (const Epoch horizon : horizon_epochs) {
     const Epoch test_epoch = get_test_epoch(clock_.get_current_epoch(), horizon);
     const auto works_in = [&](Epoch epoch) {
-      return radio_.get_cqi(link.grant.user, link.node, beams, epoch) >= cqi;
+      return radio.get_cqi(link.grant.user, link.node, beams, epoch) >= cqi;
     };
     bool is_working = works_in(test_epoch);
     // A penalty can make a rising signal dip. Leaders foresee that, but a floor must not need them.
@@ -73,20 +74,21 @@ Epoch LinkAssessor::find_signal_horizon(const Link& link) const {
   const UserId user = link.grant.user;
   const Epoch epoch = clock_.get_current_epoch();
   const Cqi cqi = radio_.get_cqi(user, link.node, all_beams, epoch);
-  if (cqi >= dip_tolerant_cqi) return find_horizon(link, all_beams, dip_tolerant_cqi);
+  if (cqi >= dip_tolerant_cqi) return find_horizon(radio_, link, all_beams, dip_tolerant_cqi);
   // A weak signal lasts as long as that of one beam, so rain causes no review in every epoch.
   Epoch horizon = 1;
   for (BeamMask mask = cqi > 0 ? radio_.get_beams(user, link.node, epoch) : 0; mask != 0;
        mask &= mask - 1) {
     const BeamMask beam = to_beam_mask(std::countr_zero(mask));
     if (radio_.get_cqi(user, link.node, beam, epoch) > 0)
-      horizon = std::max(horizon, find_horizon(link, beam, 1));
+      horizon = std::max(horizon, find_horizon(radio_, link, beam, 1));
   }
   return horizon;
 }
 
 /// Adds a held link with units. Returns the number of epochs for which the result is valid.
-Epoch LinkAssessor::assess_grant(const Link& link, Assessment& assessment) const {
+Epoch LinkAssessor::assess_grant(const Link& link, bool has_uplink_minimum,
+                                 Assessment& assessment) const {
   const Grant& grant = link.grant;
   const NodeState& node = nodes_.get_node(link.node);
   const Epoch epoch = clock_.get_current_epoch();
@@ -95,14 +97,23 @@ Epoch LinkAssessor::assess_grant(const Link& link, Assessment& assessment) const
     return radio_.get_cqi(grant.user, link.node, beam, test_epoch) >= grant.cqi;
   };
   const bool is_working = works_in(epoch + 1);
-  const Epoch horizon = is_working ? find_horizon(link, beam, grant.cqi) : 1;
+  Radio& paired_radio = has_uplink_minimum ? floor_radio_ : radio_;
+  const bool is_paired =
+      is_working && (!has_uplink_minimum ||
+                     paired_radio.get_cqi(grant.user, link.node, beam, epoch + 1) >= grant.cqi);
+  const Epoch horizon = is_paired ? find_horizon(paired_radio, link, beam, grant.cqi) : 1;
   const bool is_durable = is_working && !node.is_suspected() &&
                           (horizon > durable_epochs || works_in(epoch + durable_epochs));
   const std::uint64_t rate_bps = is_working ? get_rate_bps(grant) : 0;
+  const std::uint64_t paired_bps = is_paired ? rate_bps : 0;
 
   assessment.working_rate_bps += rate_bps;
+  assessment.working_paired_bps += paired_bps;
   assessment.has_failing_modulation |= !is_working;
-  if (!node.map_overdue) assessment.renewed_rate_bps += rate_bps;
+  if (!node.map_overdue) {
+    assessment.renewed_rate_bps += rate_bps;
+    assessment.renewed_paired_bps += paired_bps;
+  }
   assessment.has_failed_grant |= grant.origin != GrantOrigin::protection &&
                                  link.start_epoch <= epoch &&
                                  (node.map_overdue || (!is_working && !works_in(epoch)));
@@ -113,7 +124,7 @@ Epoch LinkAssessor::assess_grant(const Link& link, Assessment& assessment) const
   if (grant.origin == GrantOrigin::plan) {
     assessment.has_planned_units = true;
     assessment.has_failing_planned_units |= !is_durable;
-    assessment.planned_rate_bps += rate_bps;
+    assessment.planned_rate_bps += paired_bps;
   }
   const bool has_minimum = grant.floor.unit_count > 0 && grant.floor.kind != FloorKind::first_unit;
   assessment.has_durable_units |=
@@ -129,7 +140,7 @@ Epoch LinkAssessor::assess_unused_link(const Link& link, Assessment& assessment)
   assessment.has_failing_modulation |= !is_working;
   if (!is_working) return signal_horizon;
   return std::min(signal_horizon,
-                  find_horizon(link, to_beam_mask(link.grant.beam), link.grant.cqi));
+                  find_horizon(radio_, link, to_beam_mask(link.grant.beam), link.grant.cqi));
 }
 
 std::optional<Floor> LinkAssessor::find_failing_terms(const Link& link) const {
@@ -142,6 +153,7 @@ std::optional<Floor> LinkAssessor::find_failing_terms(const Link& link) const {
 Assessment LinkAssessor::assess_links(const Terminal& terminal) const {
   Assessment assessment;
   Epoch horizon = horizon_epochs.front();
+  const bool has_uplink_minimum = terminal.admission.terms.get_min_uplink_bps() > 0;
   for (const Link& link : terminal.links) {
     assessment.has_link |= link.held;
     assessment.has_suspected_link |= link.held && nodes_.get_node(link.node).is_suspected();
@@ -149,11 +161,39 @@ Assessment LinkAssessor::assess_links(const Terminal& terminal) const {
     assessment.has_failing_modulation |=
         link.grant.origin == GrantOrigin::restore && find_failing_terms(link);
     const bool has_grant = link.held && link.has_units() && link.grant.cqi > 0;
-    horizon = std::min(
-        horizon, has_grant ? assess_grant(link, assessment) : assess_unused_link(link, assessment));
+    horizon = std::min(horizon, has_grant ? assess_grant(link, has_uplink_minimum, assessment)
+                                          : assess_unused_link(link, assessment));
   }
   assessment.expiry_epoch = clock_.get_current_epoch() + horizon;
   return assessment;
+}
+
+std::uint64_t LinkAssessor::compute_uplink_rate_bps(const Network& network,
+                                                    const Terminal& terminal, Epoch epoch,
+                                                    Epoch min_expiry_epoch) const {
+  const Observation observation = radio_.get_observation(terminal.user);
+  std::vector<UplinkRange> ranges;
+  std::uint64_t downlink_bps = 0;
+  std::uint64_t copy_bps = 0;
+  for (const Link& link : terminal.links) {
+    if (!link.held || !link.has_units() || nodes_.get_expiry_epoch(link) < min_expiry_epoch)
+      continue;
+    const Grant& grant = link.grant;
+    const Cqi cqi = radio_.get_cqi(terminal.user, link.node, to_beam_mask(grant.beam), epoch);
+    if (cqi < grant.cqi) continue;
+    const std::size_t first_index = ranges.size();
+    const UplinkChannel channel = make_uplink_channel(network, link.node, cqi, observation);
+    for (const UnitRange& units : grant.ranges) ranges.push_back({channel, grant.cqi, units});
+    if (grant.origin != GrantOrigin::protection) {
+      downlink_bps += get_rate_bps(grant);
+      continue;
+    }
+    copy_bps = std::max(copy_bps,
+                        skylease::compute_uplink_rate_bps(std::span(ranges).subspan(first_index)));
+    ranges.resize(first_index);
+  }
+  if (downlink_bps >= terminal.admission.terms.min_rate_bps) copy_bps = 0;
+  return std::max(copy_bps, skylease::compute_uplink_rate_bps(ranges));
 }
 
 Cqi LinkAssessor::get_sustained_cqi(const Link& link, BeamIndex beam, Epoch epoch_count) const {

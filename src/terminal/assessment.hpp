@@ -3,6 +3,7 @@
 #include "core/timing.hpp"
 #include "radio/link_budget.hpp"
 #include "terminal/node_table.hpp"
+#include "topology/network.hpp"
 
 namespace skylease::terminal {
 
@@ -11,6 +12,10 @@ struct Assessment {
   std::uint64_t working_rate_bps = 0;
   std::uint64_t planned_rate_bps = 0;
   std::uint64_t renewed_rate_bps = 0;  ///< From access nodes whose maps arrive on time.
+  /// The parts of `working_rate_bps` and `renewed_rate_bps` that also carry their share of an
+  /// uplink minimum. `planned_rate_bps` counts only such grants.
+  std::uint64_t working_paired_bps = 0;
+  std::uint64_t renewed_paired_bps = 0;
   /// A healthy node gives durable units that a plan or the minimum accounts for.
   bool has_durable_units = false;
   bool has_link = false;
@@ -40,10 +45,14 @@ Epoch count_working_epochs(Radio& radio, UserId user, AccessNodeId node, Floor f
 /// Computes what a terminal's grants carry on its channel. It changes no state.
 class LinkAssessor {
  public:
-  LinkAssessor(const HostClock& clock, Radio& radio, const NodeTable& nodes)
-      : clock_(clock), radio_(radio), nodes_(nodes) {}
+  LinkAssessor(const HostClock& clock, Radio& radio, Radio& floor_radio, const NodeTable& nodes)
+      : clock_(clock), radio_(radio), floor_radio_(floor_radio), nodes_(nodes) {}
 
   Assessment assess_links(const Terminal& terminal) const;
+  /// Returns what the grants that expire no earlier than `min_expiry_epoch` carry in `epoch`. A
+  /// protection copy counts instead of the other links, and only if they lack the minimum.
+  std::uint64_t compute_uplink_rate_bps(const Network& network, const Terminal& terminal,
+                                        Epoch epoch, Epoch min_expiry_epoch) const;
   /// Returns the highest CQI that `beam` supports in each of the next `epoch_count` epochs.
   Cqi get_sustained_cqi(const Link& link, BeamIndex beam, Epoch epoch_count) const;
   /// Returns the beam and modulation of the link's grant, or else of its lease, if they fail in the
@@ -57,13 +66,14 @@ class LinkAssessor {
   }
 
  private:
-  Epoch find_horizon(const Link& link, BeamMask beams, Cqi cqi) const;
+  Epoch find_horizon(Radio& radio, const Link& link, BeamMask beams, Cqi cqi) const;
   Epoch find_signal_horizon(const Link& link) const;
-  Epoch assess_grant(const Link& link, Assessment& assessment) const;
+  Epoch assess_grant(const Link& link, bool has_uplink_minimum, Assessment& assessment) const;
   Epoch assess_unused_link(const Link& link, Assessment& assessment) const;
 
   const HostClock& clock_;
   Radio& radio_;
+  Radio& floor_radio_;
   const NodeTable& nodes_;
 };
 

@@ -27,10 +27,17 @@ Time get_retry_time(const FloorSet& floors, Time now) {
                   floors.get_served_epochs() > 1 ? infinite_time : now + room_lifetime / 2);
 }
 
-std::size_t hash_need(const Terminal& terminal, TileId tile) {
+std::size_t hash_need(const Terminal& terminal, const Observation& observation) {
   const AdmissionState& admission = terminal.admission;
-  return boost::hash_value(
-      std::tuple(tile, admission.region, admission.terms.min_rate_bps, admission.terms.max_links));
+  std::size_t hash = boost::hash_value(std::tuple(
+      observation.tile, admission.region, admission.terms.min_rate_bps, admission.terms.max_links));
+  // Rain weighs more on the uplink than a lasting loss does, so only equal rain is comparable.
+  if (const std::uint32_t uplink_bps = admission.terms.get_min_uplink_bps()) {
+    const float rain_loss_db = observation.satellite_loss_db - observation.cell_loss_db;
+    boost::hash_combine(
+        hash, std::tuple(uplink_bps, observation.uplink_loss_db, std::lround(100 * rain_loss_db)));
+  }
+  return hash;
 }
 
 }  // namespace
@@ -44,14 +51,14 @@ std::optional<std::size_t> FloorSearcher::hash_inputs(const Terminal& terminal,
       })) {
     return std::nullopt;
   }
-  return boost::hash_value(std::tuple(hash_need(terminal, observation.tile),
+  return boost::hash_value(std::tuple(hash_need(terminal, observation),
                                       observation.satellite_loss_db, observation.cell_loss_db));
 }
 
 FloorSearcher::Failure FloorSearcher::make_failure(const Terminal& terminal, const FloorSet& floors,
                                                    std::span<const BeamOption> options) const {
   const Observation observation = radio_.get_observation(terminal.user);
-  Failure failure{.signature = hash_need(terminal, observation.tile),
+  Failure failure{.signature = hash_need(terminal, observation),
                   .expiry = clock_.get_time() + suspension_timeout};
   if (!has_steady_channel(observation) || !survey_.has_beams()) {
     for (const BeamOption& option : options)

@@ -40,6 +40,7 @@ struct Observation {
   /// Its application reports its positions, which can jitter.
   bool moves_on_command = false;
   std::uint32_t cell_set_hash = 0;  ///< Of the cells that cover a terminal that can move.
+  float uplink_loss_db = 0;         ///< See `UplinkLoss`.
 };
 
 class Radio {

@@ -183,7 +183,8 @@ TerminalReport Reporter::transmit_report(Terminal& terminal) {
                      .cell_loss_db = report.cell_loss_db,
                      .moving = observation.moving,
                      .needs_token = admissions_.needs_token(terminal),
-                     .underserved = report.underserved};
+                     .underserved = report.underserved,
+                     .uplink_loss = UplinkLoss::from_db(observation.uplink_loss_db)};
   for (const LostNode& lost : terminal.lost_nodes) row.lost_nodes.push_back(lost.node);
   return row;
 }

@@ -143,7 +143,7 @@ struct ReportState {
 /// The state of one user. It is contiguous, so that a review costs few cache misses.
 struct Terminal {
   UserId user{};
-  std::uint32_t demand_bps = 0;  ///< `offered_bps` within the limits of the terms.
+  std::uint32_t demand_bps = 0;  ///< A paired rate, which `DemandTable` writes.
   Time demand_change_time = initial_time;
   std::vector<Link> links;  ///< Written by `LinkTable`.
   /// A link with units keeps its slot until they expire, so a new link starts no earlier.

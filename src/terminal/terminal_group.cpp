@@ -13,6 +13,8 @@ namespace skylease::terminal {
 namespace {
 
 constexpr int reviews_per_prefetch = 16;
+/// No horizon predicts the uplink rate of fragmented grants, so they are reviewed this often.
+constexpr Epoch fragment_review_epochs = 5;
 /// Searches wait at most this long for a backlog of the reviews of minimums.
 constexpr Duration max_search_delay = 2 * room_query_interval;
 
@@ -25,7 +27,8 @@ ServiceReview make_service_review(Radio& radio, const Terminal& terminal,
           .is_covered = is_active &&
                         (assessment.has_link || !radio.find_candidate_nodes(terminal.user).empty()),
           .has_minimum = min_rate_bps > 0,
-          .is_served = assessment.renewed_rate_bps >= std::max(min_rate_bps, 1U),
+          .is_served = min_rate_bps > 0 ? assessment.renewed_paired_bps >= min_rate_bps
+                                        : assessment.renewed_rate_bps > 0,
           .has_link_failure = assessment.has_failing_planned_units || terminal.recovery_epoch,
           .has_failed_grant = assessment.has_failed_grant || terminal.recovery_epoch};
 }
@@ -63,11 +66,12 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
       terminals_(get_initial_users(network, sender_.get_host_index()),
                  get_host_users(network, sender_.get_host_index()).user_count, radio, reviews_),
       nodes_(network),
-      assessor_(clock_, radio, nodes_),
+      assessor_(clock_, radio, floor_radio_, nodes_),
       recorder_(context, nodes_),
       groups_(clock_, radio, terminals_, nodes_, sender_, context),
       recoveries_(clock_, radio, terminals_, nodes_, reviews_, congestion_, groups_),
-      links_(clock_, radio, terminals_, nodes_, reviews_, congestion_, recorder_, recoveries_),
+      links_(clock_, floor_radio_, terminals_, nodes_, reviews_, congestion_, recorder_,
+             recoveries_),
       admissions_(network, radio, context, clock_, reviews_, changes_),
       reporter_(clock_, radio, nodes_, reviews_, admissions_),
       maps_(network, clock_, terminals_, nodes_, reviews_, congestion_, links_, recorder_,
@@ -79,12 +83,14 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
               UplinkRouter(network, clock_, radio, nodes_, context.draw_random(),
                            options.tunables.load_limits.uplink_probes)),
       rooms_(clock_),
-      survey_(network, clock_, radio, nodes_, rooms_),
+      floor_survey_(network, clock_, floor_radio_, nodes_, rooms_),
+      share_survey_(network, clock_, radio, nodes_, rooms_),
       claims_(clock_, terminals_, nodes_, reviews_, congestion_, sender_, rooms_),
-      floor_claimer_(clock_, radio, nodes_, admissions_, claims_),
-      floor_searcher_(clock_, radio, terminals_, rooms_, survey_, claims_, floor_claimer_),
-      floors_(clock_, radio, nodes_, reviews_, claims_, floor_claimer_, floor_searcher_),
-      shares_(clock_, nodes_, reviews_, congestion_, assessor_, survey_, claims_),
+      floor_claimer_(clock_, floor_radio_, nodes_, admissions_, claims_),
+      floor_searcher_(clock_, floor_radio_, terminals_, rooms_, floor_survey_, claims_,
+                      floor_claimer_),
+      floors_(clock_, floor_radio_, nodes_, reviews_, claims_, floor_claimer_, floor_searcher_),
+      shares_(clock_, nodes_, reviews_, congestion_, assessor_, share_survey_, claims_),
       terms_(network.regions.size()),
       next_review_slice_(clock_.get_time()),
       next_tick_(reviews_.get_next_tick()) {}
@@ -154,23 +160,14 @@ void TerminalGroup::release_admission(UserId user) {
   if (terminal.is_active()) admissions_.start_release(terminal);
 }
 
-void TerminalGroup::set_demand(UserId user, std::uint32_t demand_bps) {
-  Terminal& terminal = begin_update(user, ReviewClass::routine);
-  terminal.offered_bps = demand_bps;
-  update_demand(terminal);
+void TerminalGroup::set_demand(UserId user, std::uint32_t demand_bps,
+                               std::uint32_t uplink_demand_bps) {
+  demands_.set_offered_rate(begin_update(user, ReviewClass::routine),
+                            {demand_bps, uplink_demand_bps});
 }
 
-void TerminalGroup::update_demand(Terminal& terminal) {
-  if (!terminal.offered_bps) return;
-  const bool has_requested = terminal.is_active() || terminal.admission.has_queued_request;
-  const ServiceTerms& terms = terminal.admission.terms;
-  const std::uint32_t demand_bps =
-      std::max(terms.limit_rate(*terminal.offered_bps), has_requested ? terms.min_rate_bps : 0);
-  if (std::exchange(terminal.demand_bps, demand_bps) == demand_bps) return;
-  context_.get_history().add_record(DemandRecord{clock_.get_time(), terminal.user, demand_bps});
-  terminal.demand_change_time = clock_.get_time();
-  terminal.report.underserved_count = 0;
-  terminal.mark_changed(Priority::routine);
+std::uint64_t TerminalGroup::compute_uplink_rate_bps(UserId user, Epoch epoch) const {
+  return assessor_.compute_uplink_rate_bps(network_, get_terminal(user), epoch, epoch + 1);
 }
 
 std::vector<HeldLink> TerminalGroup::get_links(UserId user) const {
@@ -243,7 +240,7 @@ void TerminalGroup::handle_answer(Terminal& terminal, RegionId region, const Ans
   } else {
     admissions_.handle_answer(terminal, region, answer);
   }
-  if (terminal.is_active()) update_demand(terminal);
+  if (terminal.is_active()) demands_.update_demand(terminal);
   // The steps that the answer starts must not depend on the routine review that follows it.
   const Time time = terminal.admission.next_transmission;
   if (time != previous_time && time != infinite_time) uplink_.schedule_repeat(terminal, time);
@@ -271,6 +268,25 @@ void TerminalGroup::observe_term(RegionId region, Term term) {
   }
 }
 
+Assessment TerminalGroup::assess_links(const Terminal& terminal) {
+  const ServiceTerms& terms = terminal.admission.terms;
+  if (terms.get_min_uplink_bps() == 0) return assessor_.assess_links(terminal);
+  floor_radio_.accept_grants(terminal.user);
+  Assessment assessment = assessor_.assess_links(terminal);
+  std::size_t range_count = 0;
+  for (const Link& link : terminal.links) range_count += link.grant.ranges.size();
+  if (range_count <= max_sized_range_count || assessment.working_paired_bps < terms.min_rate_bps)
+    return assessment;
+  const Epoch epoch = clock_.get_current_epoch();
+  if (assessor_.compute_uplink_rate_bps(network_, terminal, epoch + 1, initial_epoch) <
+      terms.get_min_uplink_bps()) {
+    floor_radio_.reject_grants(terminal);
+    return assessor_.assess_links(terminal);
+  }
+  assessment.expiry_epoch = std::min(assessment.expiry_epoch, epoch + fragment_review_epochs);
+  return assessment;
+}
+
 void TerminalGroup::review_terminal(Terminal& terminal) {
   charge_work(Work::terminal_review);
   links_.drop_unusable_links(terminal);
@@ -281,7 +297,7 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
     recoveries_.recover_interrupted_links(terminal);
     links_.register_waiting_links(terminal);
     const Observation observation = radio_.get_observation(terminal.user);
-    assessment = assessor_.assess_links(terminal);
+    assessment = assess_links(terminal);
     if (assessment.working_rate_bps == 0 && terminal.get_required_rate_bps() > 0) {
       recoveries_.recover_overdue_links(terminal);
     }
@@ -300,7 +316,7 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
     reviews_.schedule_review(terminal.user, get_epoch_start(expiry_epoch));
   }
   const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
-  terminal.minimum_served = assessment.working_rate_bps >= min_rate_bps;
+  terminal.minimum_served = assessment.working_paired_bps >= min_rate_bps;
   service_meter_.update_status(
       terminal.service, clock_.get_current_epoch(),
       make_service_review(radio_, terminal, assessment, clock_.get_current_epoch()));
@@ -338,7 +354,8 @@ void TerminalGroup::suspend_preempted_users() {
   const Epoch epoch = get_last_mapped_epoch(clock_.get_time());
   terminals_.visit_terminals(reviews_.take_preempted_users(epoch), [&](Terminal& terminal) {
     if (terminal.is_admitted() && !terminal.admission.suspended &&
-        assessor_.assess_links(terminal).working_rate_bps < terminal.admission.terms.min_rate_bps) {
+        assessor_.assess_links(terminal).working_paired_bps <
+            terminal.admission.terms.min_rate_bps) {
       floor_claimer_.set_suspended(terminal, true);
       reviews_.request_review(terminal.user, Priority::routine);
     }
@@ -429,7 +446,8 @@ void TerminalGroup::assume_request(UserId user, const ServiceTerms& terms, TileI
 void TerminalGroup::complete_restart(std::optional<Time> process_start) {
   read_clock();
   maps_.note_restart(get_epoch(process_start.value_or(clock_.get_time())));
-  survey_.suspend_until(maps_.get_resynchronization_time());
+  for (BeamSurvey* const survey : {&floor_survey_, &share_survey_})
+    survey->suspend_until(maps_.get_resynchronization_time());
   for (Terminal& terminal : terminals_.get_terminals()) {
     admissions_.resume_terminal(terminal);
     reviews_.update_class(terminal);
@@ -443,9 +461,7 @@ void TerminalGroup::record_opening_rows() {
   read_clock();
   for (const Terminal& terminal : terminals_.get_terminals()) {
     admissions_.record_admission_state(terminal);
-    if (terminal.demand_bps == 0) continue;
-    context_.get_history().add_record(
-        DemandRecord{clock_.get_time(), terminal.user, terminal.demand_bps});
+    if (terminal.demand_bps > 0) demands_.record_demand(terminal);
   }
 }
 

@@ -6,7 +6,9 @@
 
 #include "core/node.hpp"
 #include "terminal/beacon_monitor.hpp"
+#include "terminal/demand_table.hpp"
 #include "terminal/floor_keeper.hpp"
+#include "terminal/floor_radio.hpp"
 #include "terminal/map_receiver.hpp"
 #include "terminal/persistence.pb.h"
 #include "terminal/radio.hpp"
@@ -65,8 +67,13 @@ class TerminalGroup : public Node {
   /// Sends the request again, unless the user has never requested or has released.
   void repeat_request(UserId user);
   void release_admission(UserId user);
-  /// An active user offers at least its minimum, and at most its `max_rate_bps`.
-  void set_demand(UserId user, std::uint32_t demand_bps);
+  /// In each direction, an active user offers at least its minimum, and at most its maximum.
+  void set_demand(UserId user, std::uint32_t demand_bps, std::uint32_t uplink_demand_bps = 0);
+  /// Returns what the user offers within those limits.
+  DuplexRate get_demand(UserId user) const { return demands_.get_demand(get_terminal(user)); }
+  /// Returns what the user's working grants can carry on the uplink in `epoch`, which is the
+  /// radio's current one or the next.
+  std::uint64_t compute_uplink_rate_bps(UserId user, Epoch epoch) const;
   std::vector<HeldLink> get_links(UserId user) const;
   /// Makes the terminal observe its radio again, before its last observation expires.
   void request_review(UserId user) { begin_update(user); }
@@ -157,7 +164,8 @@ class TerminalGroup : public Node {
   /// Claims the new units of the last maps that minimums depend on, also ahead of any backlog.
   void retain_mapped_units();
   void run_searches();
-  void update_demand(Terminal& terminal);
+  /// Also makes floors fail whose ranges share too many slots to carry an uplink minimum.
+  Assessment assess_links(const Terminal& terminal);
   void review_terminal(Terminal& terminal);
   /// Reads the clock, and schedules the review that follows a change to the user's inputs.
   Terminal& begin_update(UserId user, ReviewClass review_class = ReviewClass::deadline);
@@ -172,6 +180,8 @@ class TerminalGroup : public Node {
   CongestionMonitor congestion_;
   ReviewQueue reviews_;
   TerminalTable terminals_;
+  FloorRadio floor_radio_{network_, radio_, terminals_};
+  DemandTable demands_{network_, clock_, context_};
   ChangeTracker changes_{terminals_.get_users()};
   NodeTable nodes_;
   LinkAssessor assessor_;
@@ -186,7 +196,8 @@ class TerminalGroup : public Node {
   BeaconMonitor beacons_;
   UplinkSender uplink_;
   RoomCache rooms_;
-  BeamSurvey survey_;
+  BeamSurvey floor_survey_;
+  BeamSurvey share_survey_;
   ClaimSender claims_;
   FloorClaimer floor_claimer_;
   FloorSearcher floor_searcher_;

@@ -197,7 +197,9 @@ void ExternalTerminals::apply_admission(const Customer& row) {
   }
   if (find_used_sequence(row)) users_with_later_sequence_.insert(user);
   // As with generated load, a user offers nothing after a release.
-  terminals_.set_demand(user, terminals_.get_terminal(user).is_active() ? row.demand_bps() : 0);
+  const bool is_active = terminals_.get_terminal(user).is_active();
+  terminals_.set_demand(user, is_active ? row.demand_bps() : 0,
+                        is_active ? row.uplink_demand_bps() : 0);
   if (!row.requests_admission() || !customer::awaits_decision(row)) {
     overdue_times_.erase(user);
   } else if (row.phase() == Customer::RELEASING || has_decision(user)) {

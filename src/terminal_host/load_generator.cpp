@@ -60,7 +60,7 @@ void LoadGenerator::advance_user(std::uint32_t index, Time now) {
       load.demand = world_.start_demand(user, load.demand.next_change);
     }
     while (now >= load.demand.next_change) world_.advance_demand(load.demand);
-    terminals_.set_demand(user, load.demand.burst_bps);
+    terminals_.set_demand(user, load.demand.burst_bps, world_.get_uplink_burst_bps(load.demand));
   }
   timers_.schedule_timer(
       index, std::min({load.demand.next_change, load.next_terms_change, load.departure}));

@@ -88,7 +88,9 @@ wire::UserSnapshot UserWatcher::describe_generated_user(UserId user, Time now) c
   snapshot.set_change_refusal(to_index(admission.is_changing && admission.is_postponed
                                            ? AdmissionReason::commit_timeout
                                            : admission.change_refusal));
-  snapshot.set_demand_bps(terminal.demand_bps);
+  const DuplexRate demand = terminals_.get_demand(user);
+  snapshot.set_demand_bps(demand.downlink_bps);
+  snapshot.set_uplink_demand_bps(demand.uplink_bps);
   const LatLon position = to_lat_lon(world_.get_position(user, get_epoch(now) + 1));
   snapshot.mutable_position()->set_lat_deg(position.lat_deg);
   snapshot.mutable_position()->set_lon_deg(position.lon_deg);
@@ -126,6 +128,8 @@ wire::UserSnapshot UserWatcher::make_snapshot(UserId user, Time now) const {
     const Time expiry = get_epoch_start(terminals_.get_expiry_epoch(link));
     *snapshot.add_links() = make_link_snapshot(link, expiry, now);
   }
+  if (snapshot.links_size() > 0)
+    snapshot.set_uplink_rate_bps(terminals_.compute_uplink_rate_bps(user, get_epoch(now)));
   return snapshot;
 }
 
@@ -163,6 +167,7 @@ void UserWatcher::sample_user(UserId user, Watch& watch, Time now) const {
   // A vehicle's position and an expiry change in every epoch, which must not produce an event.
   state.clear_position();
   state.clear_revision();
+  state.clear_uplink_rate_bps();
   for (wire::LinkSnapshot& link : *state.mutable_links()) link.clear_expiry_us();
   std::string serialized_state = state.SerializeAsString();
   if (serialized_state == watch.last_state) return;

@@ -59,6 +59,7 @@ void WorldRadio::extend_users(std::uint32_t end_user) {
     }
     antennas_.push_back(
         {static_cast<std::uint32_t>(vehicles_.size() - 1), profile.get_lasting_loss_db(network_)});
+    terminal_type_numbers_.push_back(profile.terminal_type_number);
   }
 }
 
@@ -70,6 +71,7 @@ void WorldRadio::schedule_move(UserId user, Epoch epoch, bool has_moved) {
   }
   Vehicle& vehicle = vehicles_[get_antenna(user).vehicle_index];
   vehicle = tracker_.make_vehicle(user);
+  terminal_type_numbers_[to_index(user) - first_user_] = world_.get_user(user).terminal_type_number;
   vehicle.move_epoch = epoch;
   vehicle.has_moved = has_moved;
 }
@@ -156,6 +158,12 @@ std::optional<double> WorldRadio::get_best_snr_db(const Vehicle& vehicle, Access
   return signal.snr_db;
 }
 
+float WorldRadio::get_uplink_loss_db(UserId user) const {
+  if (network_.terminal_types.empty()) return 0;
+  return network_.get_terminal_type(terminal_type_numbers_[to_index(user) - first_user_])
+      .get_uplink_loss_db();
+}
+
 terminal::Observation WorldRadio::get_observation(UserId user) {
   Vehicle& vehicle = get_vehicle(user);
   const float loss_db = get_antenna(user).loss_db;
@@ -170,7 +178,8 @@ terminal::Observation WorldRadio::get_observation(UserId user) {
           .near_cell = vehicle.near_cell,
           .expiry_epoch = vehicle.expiry_epoch,
           .moves_on_command = vehicle.is_external,
-          .cell_set_hash = vehicle.cell_set_hash};
+          .cell_set_hash = vehicle.cell_set_hash,
+          .uplink_loss_db = get_uplink_loss_db(user)};
 }
 
 BeamMask WorldRadio::get_beams(UserId user, AccessNodeId node, Epoch epoch) {

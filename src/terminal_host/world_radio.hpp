@@ -67,6 +67,7 @@ class WorldRadio : public terminal::Radio {
   std::optional<double> get_best_snr_db(const Vehicle& vehicle, AccessNodeId satellite,
                                         BeamMask beams, Epoch epoch);
   const Antenna& get_antenna(UserId user) const { return antennas_[to_index(user) - first_user_]; }
+  float get_uplink_loss_db(UserId user) const;
   Vehicle& get_vehicle(UserId user);
   /// The reference is valid until the next call.
   const std::optional<SatelliteFrame>& get_frame(AccessNodeId satellite, Epoch epoch);
@@ -80,6 +81,7 @@ class WorldRadio : public terminal::Radio {
   /// Of the current avoidance interval.
   boost::unordered_flat_map<TileId, std::vector<AccessNodeId>> nearby_nodes_;
   std::vector<Antenna> antennas_;
+  std::vector<std::uint8_t> terminal_type_numbers_;  ///< One for each of `antennas_`.
   std::vector<Vehicle> vehicles_;  ///< The first is shared by the users without a vehicle.
   boost::unordered_flat_map<std::pair<AccessNodeId, Epoch>, std::optional<SatelliteFrame>> frames_;
   std::array<CachedSignal, 4096> signals_;  ///< A direct-mapped cache.

@@ -131,7 +131,9 @@ void OutsideHost::apply_row(const wire::Customer& row) {
     terminals.assign_decision(to_id<RegionId>(row.region()),
                               customer::decode_decision(user, row.decision()));
   }
-  terminals.set_demand(user, terminals.get_terminal(user).is_active() ? row.demand_bps() : 0);
+  const bool is_active = terminals.get_terminal(user).is_active();
+  terminals.set_demand(user, is_active ? row.demand_bps() : 0,
+                       is_active ? row.uplink_demand_bps() : 0);
 }
 
 }  // namespace skylease::terminal

@@ -83,12 +83,15 @@ void encode_access_nodes(const Network& network, stored::Network& message) {
     entry.set_beam_rows(payload.beam_rows);
     entry.set_bandwidth_steps(payload.bandwidth.step_count);
     entry.set_zenith_snr_db(payload.zenith_snr_db);
+    entry.set_uplink_bandwidth_steps(payload.uplink_bandwidth.step_count);
+    entry.set_uplink_zenith_snr_db(payload.uplink_zenith_snr_db);
   }
   for (const TerminalType& type : network.terminal_types) {
     auto& entry = *message.add_terminal_types();
     entry.set_name(type.name);
     entry.set_receive_gain_db(type.receive_gain_db);
     entry.set_diameter_wavelengths(type.diameter_wavelengths);
+    entry.set_transmit_gain_db(type.transmit_gain_db);
   }
   for (const Satellite& satellite : network.satellites) {
     auto& entry = *message.add_satellites();
@@ -219,6 +222,10 @@ Payload decode_payload(const stored::Payload& entry) {
     payload.bandwidth = {
         decode_id<std::uint16_t>(entry.bandwidth_steps(), UINT16_MAX, "bandwidth_steps")};
   if (entry.has_zenith_snr_db()) payload.zenith_snr_db = entry.zenith_snr_db();
+  if (entry.has_uplink_bandwidth_steps())
+    payload.uplink_bandwidth = {decode_id<std::uint16_t>(entry.uplink_bandwidth_steps(), UINT16_MAX,
+                                                         "uplink_bandwidth_steps")};
+  if (entry.has_uplink_zenith_snr_db()) payload.uplink_zenith_snr_db = entry.uplink_zenith_snr_db();
   if (!payload.is_valid())
     throw InputError(fmt::format("stored network: payload {} is out of range", payload.name));
   return payload;
@@ -233,8 +240,8 @@ void decode_access_nodes(const stored::Network& message, Network& network) {
     network.payloads.push_back(decode_payload(entry));
   }
   for (const auto& entry : message.terminal_types()) {
-    network.terminal_types.push_back(
-        {entry.name(), entry.receive_gain_db(), entry.diameter_wavelengths()});
+    network.terminal_types.push_back({entry.name(), entry.receive_gain_db(),
+                                      entry.diameter_wavelengths(), entry.transmit_gain_db()});
     if (!network.terminal_types.back().is_valid())
       throw InputError(
           fmt::format("stored network: terminal type {} is out of range", entry.name()));

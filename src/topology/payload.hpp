@@ -9,6 +9,7 @@
 namespace skylease {
 
 inline constexpr double default_zenith_snr_db = 18.8;
+inline constexpr double min_uplink_zenith_snr_db = -10;
 inline constexpr double min_zenith_snr_db = 5;
 inline constexpr double max_zenith_snr_db = 35;
 
@@ -23,6 +24,9 @@ struct Payload {
   /// Of the default terminal at the nadir and a beam's centre, in free space. Transmit power is
   /// sized for the altitude, so it is the same in every shell.
   double zenith_snr_db = default_zenith_snr_db;
+  Bandwidth uplink_bandwidth = Bandwidth::from_mhz(72);
+  /// As `zenith_snr_db`, when the terminal spreads its power over all of `uplink_bandwidth`.
+  double uplink_zenith_snr_db = 20;
 
   int get_beam_count() const { return beam_columns * beam_rows; }
   /// False if a program that knows only the backhaul members would misread it.
@@ -33,7 +37,11 @@ struct Payload {
   bool is_valid() const {
     return get_beam_count() > 0 && get_beam_count() <= max_beams_per_node &&
            bandwidth.get_mhz() >= min_bandwidth_mhz && bandwidth.get_mhz() <= max_bandwidth_mhz &&
-           zenith_snr_db >= min_zenith_snr_db && zenith_snr_db <= max_zenith_snr_db;
+           zenith_snr_db >= min_zenith_snr_db && zenith_snr_db <= max_zenith_snr_db &&
+           uplink_bandwidth.get_mhz() >= min_bandwidth_mhz &&
+           uplink_bandwidth.get_mhz() <= max_bandwidth_mhz &&
+           uplink_zenith_snr_db >= min_uplink_zenith_snr_db &&
+           uplink_zenith_snr_db <= max_zenith_snr_db;
   }
   bool operator==(const Payload&) const = default;
 };

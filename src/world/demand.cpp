@@ -81,4 +81,10 @@ void start_next_interval(const PopulationSpec& spec, DemandState& demand) {
   finish_interval_start(spec, demand);
 }
 
+std::uint32_t get_uplink_burst_bps(const PopulationSpec& spec, const DemandState& demand) {
+  if (!demand.is_on || spec.uplink_demand_kbps == 0) return 0;
+  const double scale = spec.demand_kbps > 0 ? demand.burst_bps / (1000 * spec.demand_kbps) : 1;
+  return to_rate_bps(scale * spec.uplink_demand_kbps);
+}
+
 }  // namespace skylease::traffic

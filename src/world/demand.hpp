@@ -30,6 +30,8 @@ std::uint32_t to_rate_bps(double rate_kbps);
 void start_first_interval(const PopulationSpec& spec, Time time, DemandState& demand);
 /// Sets the same members for the interval that starts at `demand.next_change`.
 void start_next_interval(const PopulationSpec& spec, DemandState& demand);
+/// The uplink has the bursts of the downlink, in the proportion of their mean rates.
+std::uint32_t get_uplink_burst_bps(const PopulationSpec& spec, const DemandState& demand);
 
 }  // namespace traffic
 }  // namespace skylease

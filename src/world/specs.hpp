@@ -45,6 +45,8 @@ struct ListedUser {
   std::optional<int> priority;
   std::optional<int> weight;
   std::optional<std::uint8_t> terminal_type_number;
+  std::optional<double> min_uplink_kbps;
+  std::optional<double> max_uplink_kbps;
 
   bool operator==(const ListedUser&) const = default;
 };
@@ -60,6 +62,8 @@ struct ServiceChange {
   std::optional<int> max_links;
   std::optional<Protection> protection;
   std::optional<bool> require_protection;
+  std::optional<double> min_uplink_kbps;
+  std::optional<double> max_uplink_kbps;
 
   bool operator==(const ServiceChange&) const = default;
 };
@@ -105,10 +109,17 @@ struct PopulationSpec {
   int max_links = max_links_per_user;
   int priority = 0;
   int weight = 1;
-  double max_rate_kbps = 0;  ///< 0 is no limit.
+  double max_rate_kbps = 0;    ///< 0 is no limit.
+  double min_uplink_kbps = 0;  ///< Of the users that `min_rate_share` selects.
+  /// Of the downlink minimum, for users for which nothing else states an uplink minimum.
+  double min_uplink_fraction = 0;
+  double max_uplink_kbps = 0;
+  /// For `ServiceTerms::set_rates`. It is stored, so that added payloads change no terms.
+  double uplink_ratio = default_uplink_ratio;
   std::vector<ServiceChange> changes;
 
   double demand_kbps = 2000;
+  double uplink_demand_kbps = 0;
   DemandDistribution demand_distribution = DemandDistribution::fixed;
   double pareto_shape = 2;
   Activity activity = Activity::exponential;

@@ -7,31 +7,56 @@
 namespace skylease {
 namespace {
 
+/// Terms whose rates are not paired yet.
+struct Contract {
+  ServiceTerms terms;
+  ContractRates rates;
+  bool states_uplink_minimum = false;
+};
+
 /// `values` is a `ListedUser` or a `ServiceChange`.
 template <typename Values>
-void apply_values(const Values& values, ServiceTerms& terms) {
-  if (values.min_rate_kbps) terms.min_rate_bps = traffic::to_rate_bps(*values.min_rate_kbps);
-  if (values.max_rate_kbps) terms.max_rate_bps = traffic::to_rate_bps(*values.max_rate_kbps);
-  if (values.priority) terms.priority = *values.priority;
-  if (values.weight) terms.weight = *values.weight;
+void apply_values(const Values& values, Contract& contract) {
+  const auto apply_rate = [](std::optional<double> rate_kbps, std::uint32_t& rate_bps) {
+    if (rate_kbps) rate_bps = traffic::to_rate_bps(*rate_kbps);
+  };
+  apply_rate(values.min_rate_kbps, contract.rates.min_downlink_bps);
+  apply_rate(values.max_rate_kbps, contract.rates.max_downlink_bps);
+  apply_rate(values.min_uplink_kbps, contract.rates.min_uplink_bps);
+  contract.states_uplink_minimum |= values.min_uplink_kbps.has_value();
+  apply_rate(values.max_uplink_kbps, contract.rates.max_uplink_bps);
+  if (values.priority) contract.terms.priority = *values.priority;
+  if (values.weight) contract.terms.weight = *values.weight;
 }
 
-ServiceTerms merge_terms(const PopulationSpec& spec, const ListedUser* listed_user,
-                         bool has_default_minimum) {
-  ServiceTerms terms{has_default_minimum ? traffic::to_rate_bps(spec.min_rate_kbps) : 0,
-                     static_cast<std::uint8_t>(spec.max_links),
-                     spec.protection,
-                     spec.require_protection,
-                     static_cast<std::uint8_t>(spec.priority),
-                     static_cast<std::uint8_t>(spec.weight),
-                     traffic::to_rate_bps(spec.max_rate_kbps)};
-  if (listed_user) apply_values(*listed_user, terms);
-  return terms;
+Contract merge_terms(const PopulationSpec& spec, const ListedUser* listed_user,
+                     bool has_default_minimum) {
+  const auto to_bps = [](double rate_kbps) {
+    return rate_kbps > 0 ? traffic::to_rate_bps(rate_kbps) : 0;
+  };
+  Contract contract{
+      {.max_links = static_cast<std::uint8_t>(spec.max_links),
+       .protection = spec.protection,
+       .require_protection = spec.require_protection,
+       .priority = static_cast<std::uint8_t>(spec.priority),
+       .weight = static_cast<std::uint8_t>(spec.weight)},
+      {has_default_minimum ? to_bps(spec.min_rate_kbps) : 0, to_bps(spec.max_rate_kbps),
+       has_default_minimum ? to_bps(spec.min_uplink_kbps) : 0, to_bps(spec.max_uplink_kbps)}};
+  if (listed_user) apply_values(*listed_user, contract);
+  return contract;
 }
 
 /// Resolves conflicts between values of different sources in favour of the minimum.
-ServiceTerms normalize_terms(ServiceTerms terms) {
-  if (terms.max_rate_bps > 0) terms.max_rate_bps = std::max(terms.max_rate_bps, terms.min_rate_bps);
+ServiceTerms normalize_terms(const PopulationSpec& spec, Contract contract) {
+  auto& [terms, rates, states_uplink_minimum] = contract;
+  if (spec.min_uplink_fraction > 0 && !states_uplink_minimum)
+    rates.min_uplink_bps =
+        traffic::to_rate_bps(spec.min_uplink_fraction * rates.min_downlink_bps / 1000);
+  if (rates.max_downlink_bps > 0)
+    rates.max_downlink_bps = std::max(rates.max_downlink_bps, rates.min_downlink_bps);
+  if (rates.max_uplink_bps > 0)
+    rates.max_uplink_bps = std::max(rates.max_uplink_bps, rates.min_uplink_bps);
+  terms.set_rates(rates, spec.uplink_ratio);
   if (terms.min_rate_bps == 0) {
     terms.protection = Protection::shared;
     terms.require_protection = false;
@@ -43,7 +68,7 @@ ServiceTerms normalize_terms(ServiceTerms terms) {
 
 ServiceTerms make_initial_terms(const PopulationSpec& spec, const ListedUser* listed_user,
                                 bool has_default_minimum) {
-  return normalize_terms(merge_terms(spec, listed_user, has_default_minimum));
+  return normalize_terms(spec, merge_terms(spec, listed_user, has_default_minimum));
 }
 
 ScheduledTerms make_scheduled_terms(const PopulationSpec& spec, const ListedUser* listed_user,
@@ -59,14 +84,15 @@ ScheduledTerms make_scheduled_terms(const PopulationSpec& spec, const ListedUser
       next_change = std::min(next_change, change_time);
     }
   }
-  ServiceTerms terms = merge_terms(spec, listed_user, has_default_minimum);
+  Contract contract = merge_terms(spec, listed_user, has_default_minimum);
+  ServiceTerms& terms = contract.terms;
   for (const auto& [change_time, change] : due_changes) {
-    apply_values(*change, terms);
+    apply_values(*change, contract);
     terms.max_links = change->max_links.value_or(terms.max_links);
     terms.protection = change->protection.value_or(terms.protection);
     terms.require_protection = change->require_protection.value_or(terms.require_protection);
   }
-  return {normalize_terms(terms), !due_changes.empty(), next_change};
+  return {normalize_terms(spec, contract), !due_changes.empty(), next_change};
 }
 
 }  // namespace skylease

@@ -198,7 +198,7 @@ std::vector<TileSubscribers> World::count_subscribers() const {
 DemandState World::start_demand(UserId user, Time min_start) const {
   const UserProfile profile = get_user(user);
   DemandState demand{.random = make_random(seed_, Stream::demand, to_index(user)),
-                     .min_rate_bps = profile.terms.min_rate_bps,
+                     .min_rate_bps = profile.terms.get_rates().min_downlink_bps,
                      .population_index = profile.population_index};
   traffic::start_first_interval(populations_[demand.population_index].spec,
                                 std::max(profile.arrival, min_start), demand);

@@ -89,6 +89,9 @@ class World {
   /// Advances `demand` to the interval that starts at `demand.next_change`. The new rate can equal
   /// the old one.
   void advance_demand(DemandState& demand) const;
+  std::uint32_t get_uplink_burst_bps(const DemandState& demand) const {
+    return traffic::get_uplink_burst_bps(populations_[demand.population_index].spec, demand);
+  }
 
   const std::vector<FadeSpec>& get_fades() const { return fades_; }
   /// Call once per epoch and pass the result to `get_fade`.

@@ -50,8 +50,9 @@ TEST_F(OutputTest, FixedUserHasOneTile) {
 TEST_F(OutputTest, UserRangeIncludesBothEnds) {
   admissions.back().priority = 3;
   admissions.back().admission_epoch = 19;
-  EXPECT_EQ(export_rows("admissions", parse_user_range("1-2", 4)),
-            "1800.005,2,1,request,0,,0,0,0,1,0,\n2000.005,2,1,admitted,0,,3,19,0,1,0,\n");
+  EXPECT_EQ(
+      export_rows("admissions", parse_user_range("1-2", 4)),
+      "1800.005,2,1,request,0,,0,0,0,1,0,,0,0,0,0\n2000.005,2,1,admitted,0,,3,19,0,1,0,,0,0,0,0\n");
   EXPECT_EQ(export_rows("coverage", parse_user_range("3-99", 4)),
             "3,1,0,0,30000,75188\n3,2,0,0,30000,75188\n3,3,0,0,30000,75188\n");
   for (const char* text : {"", "x", "2-1", "4", "-1", "1-", "1-2-3"}) {

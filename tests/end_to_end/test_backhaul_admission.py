@@ -1,8 +1,9 @@
-"""Admission control under bent pipes, feeders and gateways, and what it names as the bottleneck."""
+"""Admission control under backhaul and uplink limits, and what it names as the bottleneck."""
 
 import json
 
 import pytest
+import skylease
 from lasting_cluster import Cluster
 
 RING = """
@@ -74,3 +75,48 @@ def test_refusals_name_the_bottleneck(program, tmp_path):
         changed = terminal.request_admission(min_rate_bps=2_000_000_000)
         assert (changed.min_rate_bps, changed.change_refusal) == (1_000_000, "no_capacity")
         assert changed.bottleneck.kind == "downlink"
+
+
+def test_capacity_names_the_uplink_when_it_binds(run_skylease, tmp_path):
+    def estimate_capacity(keys):
+        path = tmp_path / "scenario.toml"
+        path.write_text(RING.format(payload="", gateway="") + SHIPS + keys)
+        arguments = ("capacity", path, "--population", "ships", "--horizon-h", "0", "--json")
+        return json.loads(run_skylease(*arguments).stdout)
+
+    plain, quarter, symmetric = map(
+        estimate_capacity, ["", "min_uplink_kbps = 500", "min_uplink_kbps = 2000"])
+    assert (quarter["capacity"], quarter["bottleneck"]["kind"]) == (plain["capacity"], "downlink")
+    assert symmetric["bottleneck"]["kind"] == "uplink"
+    assert symmetric["capacity"] == pytest.approx(plain["capacity"] / 2, rel=0.05)
+    assert (symmetric["min_rate_kbps"], symmetric["min_uplink_kbps"]) == (2000, 2000)
+
+
+def test_uplink_terms_are_served_refused_and_durable(program, tmp_path):
+    path = tmp_path / "scenario.toml"
+    path.write_text(RING.format(payload="", gateway="").replace("= 72", "= 48")
+                    + SHIPS.replace("count = 150", "count = 1"))
+    terms = dict(min_rate_bps=128_000, max_rate_bps=2_048_000, min_uplink_bps=256_000,
+                 max_uplink_bps=512_000)
+    with Cluster(program, tmp_path / "state", path) as cluster:
+        cluster.start_cluster()
+        terminal = cluster.connect_client().create_terminal(lat_deg=0, lon_deg=10)
+        admitted = terminal.request_admission(**terms)
+        assert admitted.admission == "admitted"
+        assert {key: getattr(admitted, key) for key in terms} == terms
+        terminal.wait_until(lambda state: state.uplink_rate_bps >= 256_000)
+
+        assert terminal.set_demand(0, uplink_demand_bps=9_000_000).uplink_demand_bps == 512_000
+        terminal.wait_until(lambda state: state.uplink_rate_bps >= 512_000)
+
+        changed = terminal.request_admission(min_rate_bps=128_000, min_uplink_bps=120_000_000)
+        assert (changed.min_uplink_bps, changed.change_refusal) == (256_000, "no_capacity")
+        assert changed.bottleneck.kind == "uplink"
+        with pytest.raises(skylease.ApiError, match="at least 256000 with min_uplink_bps = 256000"):
+            terminal.request_admission(min_uplink_bps=256_000, max_uplink_bps=1000)
+
+        cluster.run_command("down")
+        cluster.start_cluster()
+        terminal = cluster.connect_client().get_terminal(terminal.user)
+        restored = terminal.wait_until(lambda state: state.uplink_rate_bps >= 512_000, 30)
+        assert {key: getattr(restored, key) for key in terms} == terms

@@ -17,6 +17,7 @@
 #include "fault_search/realistic_generator.hpp"
 #include "fault_search/search.hpp"
 #include "fault_search/small_generator.hpp"
+#include "fault_search/uplink_generator.hpp"
 #include "history/file_io.hpp"
 
 namespace skylease::fault_search {
@@ -49,6 +50,12 @@ std::string generate_class_scenario(std::string_view class_name, std::uint64_t s
   if (class_name == "payloads-single") {
     return add_random_payloads(
         generate_realistic_scenario(seed, FaultMode::single, max_fault_count), seed);
+  }
+  if (class_name == "uplink")
+    return add_uplink_terms(generate_small_scenario(seed, max_fault_count), seed);
+  if (class_name == "uplink-single") {
+    return add_uplink_terms(generate_realistic_scenario(seed, FaultMode::single, max_fault_count),
+                            seed);
   }
   if (class_name == "clocks") return generate_clock_scenario(seed, max_fault_count);
   if (class_name == "starved") return generate_starved_scenario(seed, max_fault_count);
@@ -114,7 +121,7 @@ void add_options(CLI::App& app, Arguments& arguments) {
           ->delimiter(',')
           ->check(CLI::IsMember({"small", "low-limits", "clocks", "no-fault", "single", "several",
                                  "starved", "dense", "backhaul", "backhaul-single", "payloads",
-                                 "payloads-single"}));
+                                 "payloads-single", "uplink", "uplink-single"}));
   app.add_option("--seed", arguments.first_seed, "First seed");
   CLI::Option* count_option =
       app.add_option("--count", arguments.seed_count, "Number of seeds per class")

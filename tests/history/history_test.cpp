@@ -109,6 +109,20 @@ TEST(RecordFileTest, VersionTwoAdmissionsHaveTheDefaultServiceClass) {
   EXPECT_EQ(admission.max_links, 0);
 }
 
+TEST(RecordFileTest, VersionFourRowsHaveNoUplink) {
+  RecordFile file{.node = satellite, .contents = std::string("SKYH\4\0\0\0", 8)};
+  append_block(BlockType::admissions, 1, "\2\4\6\10\2\2\2\16\20\2\6\2\2", file.contents);
+  append_block(BlockType::demand, 1, "\2\4\6", file.contents);
+  const HistoryReader reader(file);
+  AdmissionRecord admission;
+  reader.visit_rows<AdmissionRecord>([&](const AdmissionRecord& row) { admission = row; });
+  EXPECT_EQ(admission.get_rates(), (ContractRates{4, 8, 0, 0}));
+  DemandRecord demand;
+  reader.visit_rows<DemandRecord>([&](const DemandRecord& row) { demand = row; });
+  EXPECT_EQ(demand.demand_bps, 3);
+  EXPECT_EQ(demand.uplink_demand_bps, 0);
+}
+
 TEST(RunSummaryTest, SurvivesSerializationAndMergesWithoutDuplicateFaults) {
   const FaultRecord cut = {1s,        infinite_time, "cut",  "controller:0.1",
                            satellite, RegionId{2},   {host}, false};

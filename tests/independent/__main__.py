@@ -13,6 +13,7 @@ from .check import (
     check_history,
     export_coverage,
     find_disagreements,
+    has_uplink_minimums,
     list_user_ranges,
     read_report,
 )
@@ -87,7 +88,8 @@ def check_directories(options):
     history = export_history(options.program, options.directories, options.jobs)
     print(f"read {len(history.users)} users and {len(history.grants)} grant rows", flush=True)
     user_ranges = list_user_ranges(history.users.user, options.users)
-    coverage = export_coverage(options.program, options.directories, user_ranges, options.jobs)
+    coverage = export_coverage(options.program, options.directories, user_ranges, options.jobs,
+                               has_uplink_minimums(history))
     result = check_history(history, coverage, parameters, options.jobs)
     for title, values in {
         "service checks": result.findings.counts,

@@ -97,12 +97,17 @@ def list_user_ranges(users, selected_ranges=None):
     return [range(run[0], run[-1] + 1) for run in runs if len(run)]
 
 
-def export_coverage(program, directories, user_ranges, job_count=1):
+def has_uplink_minimums(history):
+    return bool(history.admissions.min_uplink_bps.any())
+
+
+def export_coverage(program, directories, user_ranges, job_count=1, has_uplink=False):
+    table = "uplink_coverage" if has_uplink else "coverage"
     for user_range in user_ranges:
         for offset in range(0, len(user_range), USERS_PER_EXPORT):
             users = user_range[offset:offset + USERS_PER_EXPORT]
             option = f"--users={users[0]}-{users[-1]}"
-            yield users, export_table(program, directories, "coverage", option, job_count=job_count)
+            yield users, export_table(program, directories, table, option, job_count=job_count)
 
 
 def read_report(directory):

@@ -12,7 +12,14 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from .check import Parameters, check_history, export_coverage, find_disagreements, read_report
+from .check import (
+    Parameters,
+    check_history,
+    export_coverage,
+    find_disagreements,
+    has_uplink_minimums,
+    read_report,
+)
 from .tables import export_history
 
 
@@ -43,7 +50,8 @@ def compare_seed(options: argparse.Namespace, seed: int) -> list[str]:
     subprocess.run(command, capture_output=True)
     report = read_report(directory)
     history = export_history(program, [directory])
-    coverage = export_coverage(program, [directory], [range(len(history.users))])
+    coverage = export_coverage(program, [directory], [range(len(history.users))],
+                               has_uplink=has_uplink_minimums(history))
     result = check_history(history, coverage, read_parameters(scenario_path, report))
     disagreements = find_disagreements(result, report)
     if count := result.count_violations().get("invalid_answer"):

@@ -137,7 +137,7 @@ class DeadlineChecker:
 
     def compute_spare_rate_bps(self, timeline, start, end, excludes_announced):
         """Sums the best beam of each of the best `max_links` access nodes."""
-        rates_by_node = {}
+        rates_by_node = {None: np.zeros(end - start, np.int64)}  # No beam may carry the uplink.
         for beam, unit_rates_bps in timeline.unit_rates_bps.items():
             if not unit_rates_bps[start:end].any():
                 continue

@@ -24,7 +24,10 @@ def list_outages(timeline):
 
 def would_carry_minimum(timeline, grants, epoch):
     renewed_grants = [grant._replace(end_epoch=epoch + 1) for grant in grants]
-    return timeline.compute_rate_bps(renewed_grants)[epoch] >= timeline.min_rate_bps[epoch]
+    if timeline.compute_rate_bps(renewed_grants)[epoch] < timeline.min_rate_bps[epoch]:
+        return False
+    return not timeline.uplink or timeline.uplink.is_served(
+        [grant for grant in grants if timeline.is_supported(grant, epoch)], epoch)
 
 
 def count_serving_copy_units(timeline, beam, epoch):

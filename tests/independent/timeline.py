@@ -6,6 +6,7 @@ import numpy as np
 
 from .tables import get_epoch, get_next_epoch
 from .terms import compute_minimums_bps
+from .uplink import Uplink, has_uplink_minimum
 
 
 def select_users(table, users):
@@ -54,6 +55,11 @@ class Timeline:
         self.add_admissions()
         self.rate_bps = self.compute_rate_bps(self.grants)
         self.served = self.entitled & (self.rate_bps >= self.min_rate_bps)
+        self.uplink = Uplink(self) if has_uplink_minimum(self.admissions) else None
+        if self.uplink:
+            for epoch in np.flatnonzero(self.served):
+                self.served[epoch] = self.uplink.is_served(self.list_working_grants(epoch), epoch)
+            self.uplink.limit_unit_rates()
         self.under_minimum = self.entitled & ~self.served
 
     def make_array(self, element_type=bool):
@@ -127,5 +133,6 @@ class Timeline:
     def get_demand_epochs(self):
         has_demand = self.make_array()
         for row in self.demand:
-            has_demand[get_next_epoch(row.time_ms):] = row.demand_bps > 0
+            rate_bps = row.demand_bps + getattr(row, "uplink_demand_bps", 0)
+            has_demand[get_next_epoch(row.time_ms):] = rate_bps > 0
         return has_demand

@@ -45,6 +45,26 @@ TEST_F(QuantityColumnsTest, RateIsUsedInTheUnitOfItsHeading) {
             2'500'000'000);
 }
 
+TEST_F(QuantityColumnsTest, HeadingsNameTheBoundAndTheDirection) {
+  for (const char* headings :
+       {"min_rate_kbps,max_rate_kbps,min_uplink_kbps,max_uplink_kbps",
+        "CIR (kbit/s),MIR (kbit/s),CIR up (kbit/s),MIR up (kbit/s)",
+        "DL CIR kbps,DL MIR kbps,UL CIR kbps,UL MIR kbps",
+        "cir_down_kbps,mir_down_kbps,cir_uplink_kbps,mir_uplink_kbps",
+        "Min download (kbps),Max download (kbps),Min upload (kbps),Max upload (kbps)",
+        "Forward CIR kbps,Forward MIR kbps,Return CIR kbps,Return MIR kbps"}) {
+    EXPECT_EQ(load_user(headings, "128,2048,64,512"), (ListedUser{.min_rate_kbps = 128,
+                                                                  .max_rate_kbps = 2048,
+                                                                  .min_uplink_kbps = 64,
+                                                                  .max_uplink_kbps = 512}))
+        << headings;
+  }
+  EXPECT_EQ(load_user("CIR up (Mbit/s)", "2"), (ListedUser{.min_uplink_kbps = 2000}));
+  EXPECT_THAT(get_error(make_text("populations", "CIR up", "2")), HasSubstr("states no unit"));
+  EXPECT_THAT(get_error(make_text("populations", "cir_up_kbps,mir_up_kbps", "64,63")),
+              HasSubstr("expected at least min_uplink_kbps = 64"));
+}
+
 TEST_F(QuantityColumnsTest, RadiusIsUsedInTheUnitOfItsHeading) {
   EXPECT_EQ(load_radius_km("radius_m", "1800"), 1.8);
   EXPECT_EQ(load_radius_km("Range (km)", "1.8"), 1.8);

@@ -45,7 +45,7 @@ TEST_F(Reports, RepeatsAReportThroughAnotherNodeUntilItHasAReceipt) {
   EXPECT_LE(reports[1].time - reports[0].time, 350ms);
   EXPECT_NE(reports[0].node, reports[1].node);
   EXPECT_EQ(reports[1].row.demand_bps, 5000);
-  EXPECT_THAT(context.demands, ElementsAre(testing::FieldsAre(70ms, user, 5000)));
+  EXPECT_THAT(context.demands, ElementsAre(testing::FieldsAre(70ms, user, 5000, 0)));
 }
 
 TEST_F(Reports, IdleTerminalReportsALostLinkAndLaterForgetsIt) {

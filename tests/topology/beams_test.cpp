@@ -3,9 +3,12 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <bit>
+#include <numeric>
 
-#include "radio/link_budget.hpp"
+#include "radio/uplink.hpp"
 #include "support/test_network.hpp"
+#include "topology/beam_grid.hpp"
 
 namespace skylease {
 namespace {
@@ -37,6 +40,36 @@ class BeamsAtAltitude : public testing::TestWithParam<double> {
   // A retrograde orbit has the fastest ground track.
   Network network_{.satellites = {{"only", CircularOrbit{GetParam(), 140}}}};
 };
+
+// A unit has one sender per beam. Each is in the worst position, at its highest modulation.
+TEST_P(BeamsAtAltitude, UplinkInterferenceOfOtherBeamsIsWithinItsAllowance) {
+  const SatelliteFrame frame = get_frame(0);
+  std::array<std::array<double, default_beam_count>, default_beam_count> powers_by_victim{};
+  for (const Vec3& point : draw_footprint_points(20'000)) {
+    const topology::FootprintPoint projection = topology::project_point(frame, point);
+    for (BeamMask mask = get_covering_beams(frame, point); mask != 0; mask &= mask - 1) {
+      const BeamIndex beam = std::countr_zero(mask);
+      const double centre_snr_db =
+          get_cqi_threshold_db(get_cqi(get_clear_sky_snr_db(frame, point, beam))) +
+          uplink_interference_allowance_db + topology::compute_roll_off_db(projection, beam);
+      for (const BeamIndex victim : frame.grid->get_cell(beam).co_channel_beams) {
+        const bool is_copolar =
+            frame.grid->get_cell(victim).colour == frame.grid->get_cell(beam).colour;
+        const double power =
+            to_power_ratio(centre_snr_db - topology::compute_roll_off_db(projection, victim) -
+                           (is_copolar ? 0 : cross_polar_isolation_db));
+        powers_by_victim[victim][beam] = std::max(powers_by_victim[victim][beam], power);
+      }
+    }
+  }
+  double max_loss_db = 0;
+  for (const auto& powers : powers_by_victim)
+    max_loss_db =
+        std::max(max_loss_db, 10 * std::log10(std::reduce(powers.begin(), powers.end(), 1.0)));
+  RecordProperty("max_loss_db", std::to_string(max_loss_db));
+  EXPECT_GT(max_loss_db, 1);
+  EXPECT_LT(max_loss_db, uplink_interference_allowance_db - 0.4);
+}
 
 TEST_P(BeamsAtAltitude, CoverTheFootprintInEqualAreas) {
   const SatelliteFrame frame = get_frame(0);

@@ -23,6 +23,8 @@ class Terms(TypedDict, total=False):
     priority: int
     weight: int
     max_rate_bps: int
+    min_uplink_bps: int
+    max_uplink_bps: int
 
 
 class Settings(TypedDict, total=False):
@@ -31,6 +33,7 @@ class Settings(TypedDict, total=False):
     name: str | None
     fleet: str | None
     demand_bps: int
+    uplink_demand_bps: int
     admission: Terms
 
 

@@ -52,12 +52,15 @@ class Terminal:
         priority: int = 0,
         weight: int = 1,
         max_rate_bps: int = 0,
+        min_uplink_bps: int = 0,
+        max_uplink_bps: int = 0,
         timeout_s: float = DEFAULT_TIMEOUT_S,
     ) -> TerminalState:
         """Requests admission and returns the state after the network's answer.
 
-        `min_rate_bps` 0 requests best effort, and `max_rate_bps` 0 no limit. After a refusal or a
-        TimeoutError, the terminal repeats its request until `release_admission`.
+        The `rate` arguments are those of the downlink. Two minimums of 0 request best effort, and a
+        maximum of 0 is no limit. After a refusal or a TimeoutError, the terminal repeats its
+        request until `release_admission`.
 
         For an admitted terminal this replaces all terms, so omitted ones return to their defaults.
         If that is refused, the state has the old terms and a `change_refusal`.
@@ -71,14 +74,21 @@ class Terminal:
             "weight": weight,
             "max_rate_bps": max_rate_bps,
         }
+        # A server of an earlier release rejects these keys.
+        if min_uplink_bps or max_uplink_bps:
+            terms.update(min_uplink_bps=min_uplink_bps, max_uplink_bps=max_uplink_bps)
         self._send_request("PUT", "/admission", terms)
         return self.wait_until(lambda state: not state.awaits_answer, timeout_s)
 
     def release_admission(self) -> TerminalState:
         return self._send_request("DELETE", "/admission")
 
-    def set_demand(self, demand_bps: int) -> TerminalState:
-        return self._send_request("PUT", "/demand", {"demand_bps": demand_bps})
+    def set_demand(self, demand_bps: int, uplink_demand_bps: int | None = None) -> TerminalState:
+        """`uplink_demand_bps` None leaves the uplink's demand unchanged."""
+        demand: Json = {"demand_bps": demand_bps}
+        if uplink_demand_bps is not None:
+            demand["uplink_demand_bps"] = uplink_demand_bps
+        return self._send_request("PUT", "/demand", demand)
 
     def set_position(self, lat_deg: float, lon_deg: float) -> TerminalState:
         """Moves the terminal at the start of the next epoch."""

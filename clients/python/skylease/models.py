@@ -47,7 +47,8 @@ class Link:
 class Bottleneck:
     """What caused a refusal with `no_capacity`, and the future `time_s` at which it is full.
 
-    `kind` is "downlink", "cell", "feeder" or "gateway". `node` names a single cell or gateway.
+    `kind` is "downlink", "uplink", "cell", "feeder" or "gateway". `node` names a single cell or
+    gateway.
     """
 
     kind: str
@@ -58,7 +59,7 @@ class Bottleneck:
 @dataclass(frozen=True)
 class TerminalState:
     """`is_stale` marks a cached state that can lack confirmed changes. With `is_host_silent`, the
-    links and a suspension are unknown.
+    links and a suspension are unknown. `uplink_rate_bps` is what the working grants can send.
     """
 
     time_s: float
@@ -84,6 +85,10 @@ class TerminalState:
     is_stale: bool = False
     is_host_silent: bool = False
     bottleneck: Bottleneck | None = None
+    min_uplink_bps: int = 0
+    max_uplink_bps: int = 0
+    uplink_demand_bps: int = 0
+    uplink_rate_bps: int = 0
 
     @property
     def awaits_answer(self) -> bool:

@@ -19,7 +19,9 @@ UserChannel::UserChannel(const RunContext& context, Visibility& visibility, User
       path_(visibility.get_path(user, profile)),
       loss_db_(profile.get_lasting_loss_db(context.network)),
       shadowing_db_(profile.shadowing_db),
-      terminal_type_number_(profile.terminal_type_number) {}
+      terminal_type_number_(profile.terminal_type_number),
+      uplink_loss_db_(
+          context.network.get_terminal_type(terminal_type_number_).get_uplink_loss_db()) {}
 
 std::vector<AccessNodeId> UserChannel::find_candidates() const {
   std::vector<AccessNodeId> nodes;
@@ -81,6 +83,16 @@ EpochSet UserChannel::get_supported_epochs(BeamId beam, Cqi cqi, EpochSpan range
   visit_coverage(beam.node, range, cqi, [&](BeamIndex index, EpochSpan epochs, Cqi true_cqi) {
     if (index == beam.index && true_cqi >= cqi) supported.add_span(epochs);
   });
+  return supported;
+}
+
+EpochSet UserChannel::get_floor_epochs(BeamId beam, Cqi cqi, EpochSpan range,
+                                       const StepFunction<PairedMinimum>& minimums) const {
+  EpochSet supported;
+  visit_floor_coverage(beam.node, range, minimums,
+                       [&](BeamIndex index, EpochSpan epochs, Cqi floor_cqi) {
+                         if (index == beam.index && floor_cqi >= cqi) supported.add_span(epochs);
+                       });
   return supported;
 }
 

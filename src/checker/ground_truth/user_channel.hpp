@@ -3,8 +3,10 @@
 #include <optional>
 #include <vector>
 
+#include "checker/containers/step_function.hpp"
 #include "checker/ground_truth/visibility.hpp"
 #include "checker/run_context.hpp"
+#include "topology/uplink.hpp"
 #include "world/channel.hpp"
 
 namespace skylease::checker {
@@ -63,6 +65,27 @@ class UserChannel {
     }
   }
 
+  /// The same with the highest CQI at which a floor also carries the uplink of `minimums`.
+  template <typename Visitor>
+  void visit_floor_coverage(AccessNodeId node, EpochSpan range,
+                            const StepFunction<PairedMinimum>& minimums, Visitor&& visit) const {
+    if (range.is_empty()) return;
+    for (const auto& step : minimums.find_steps(range)) {
+      const EpochSpan epochs = step.epochs.clip_to(range);
+      if (step.value.uplink_bps == 0) {
+        visit_coverage(node, epochs, max_cqi, visit);
+        continue;
+      }
+      visit_coverage(node, epochs, max_cqi, [&](BeamIndex beam, EpochSpan covered, Cqi cqi) {
+        visit(beam, covered, get_floor_cqi(get_uplink(node, cqi, covered.start), step.value));
+      });
+    }
+  }
+  UplinkChannel get_uplink(AccessNodeId node, Cqi downlink_cqi, Epoch epoch) const {
+    return make_uplink_channel(context_.network, node, downlink_cqi, uplink_loss_db_,
+                               path_.get_segment(epoch).fade.rain_loss_db);
+  }
+
   /// Returns the beams of `node` that cover the user in `epoch`, whatever the signal.
   BeamMask get_covering_beams(AccessNodeId node, Epoch epoch) const;
   /// Returns the beams that would have signal in `epoch` without any fade or fault, ascending.
@@ -71,6 +94,9 @@ class UserChannel {
   std::vector<BeamQuality> list_attenuated_beams(Epoch epoch, double loss_db) const;
   /// Returns the epochs of `range` in which `beam` covers the user and supports `cqi`.
   EpochSet get_supported_epochs(BeamId beam, Cqi cqi, EpochSpan range) const;
+  /// Returns those in which a floor at `cqi` also carries the uplink of `minimums`.
+  EpochSet get_floor_epochs(BeamId beam, Cqi cqi, EpochSpan range,
+                            const StepFunction<PairedMinimum>& minimums) const;
   /// Returns those of `epochs` in which `grant` has the SNR for `cqi`, but other grants deny it the
   /// SINR. This ignores avoidance, and rain unless `includes_rain`.
   EpochSet find_jammed_epochs(const GrantRecord& grant, Cqi cqi, const EpochSet& epochs,
@@ -144,6 +170,7 @@ class UserChannel {
   double loss_db_;  ///< See `UserProfile::get_lasting_loss_db`.
   double shadowing_db_;
   std::uint8_t terminal_type_number_;
+  double uplink_loss_db_;
 };
 
 }  // namespace skylease::checker

@@ -109,6 +109,10 @@ Outage attribute_outage(const UserTimeline& user, EpochSpan epochs) {
     return {epochs, was_blocked ? OutageCause::blockage_exit : OutageCause::coverage_return};
   }
   Outage outage{epochs};
+  if (const auto spans = find_overlapping(user.service, {epochs.start, epochs.start + 1});
+      !spans.empty() && spans.front().rate_bps >= user.get_min_rate_bps(epochs.start)) {
+    return {epochs, OutageCause::uplink_power, spans.front().grants.front()};
+  }
   const auto remaining_grants = user.get_working_grants(epochs.start);
   for (const GrantRecord* grant : user.get_working_grants(previous_epoch)) {
     if (std::ranges::count(remaining_grants, grant) > 0) continue;

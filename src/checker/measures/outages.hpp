@@ -21,6 +21,7 @@ enum class OutageCause : std::uint8_t {
   interference,
   fade,
   modulation_too_high,
+  uplink_power,
   false_gateway_loss,
   missed_grant_map,
   grant_withdrawn,
@@ -40,7 +41,7 @@ struct OutageCauseText {
 };
 
 /// Indexed by `OutageCause`.
-inline constexpr std::array<OutageCauseText, 21> outage_cause_texts = {{
+inline constexpr std::array<OutageCauseText, 22> outage_cause_texts = {{
     {"access_node_failure", "the access node was killed or paused"},
     {"gateway_loss", "the access node reached no gateway"},
     {"blockage", "all links were blocked"},
@@ -51,6 +52,7 @@ inline constexpr std::array<OutageCauseText, 21> outage_cause_texts = {{
     {"interference", "other beams transmitted on the granted units"},
     {"fade", "rain took the channel below the granted modulation"},
     {"modulation_too_high", "the clear-sky channel did not support the granted modulation"},
+    {"uplink_power", "the terminal's power did not carry the uplink minimum on its units"},
     {"false_gateway_loss", "the access node announced no gateway, although it had a path to one"},
     {"missed_grant_map", "the grant expired without a renewal"},
     {"grant_withdrawn", "the grant was revoked or its link was removed"},

@@ -1,7 +1,5 @@
 #include "checker/measures/service_measures.hpp"
 
-#include <functional>
-#include <numeric>
 #include <set>
 #include <utility>
 
@@ -41,7 +39,7 @@ void measure_admission(const UserTimeline& user, ServiceMeasures& measures) {
     ++population.admitted;
     population.unprotected += admission.acknowledgement->reason == AdmissionReason::unprotected;
     population.admitted_minimums += user.has_minimum();
-    population.admitted_min_rate_bps += admission.terms.highest_min_rate_bps;
+    population.admitted_min_rate_bps += admission.terms.highest_min_downlink_bps;
     population.accepted_changes += admission.terms.accepted_change_count;
     population.refused_changes += admission.terms.refused_change_count;
   } else if (admission.last_refusal) {
@@ -223,7 +221,8 @@ void measure_waits(const UserTimeline& user, ServiceMeasures& measures) {
   const EpochSet entitled = user.active & user.usable;
   std::uint32_t previous_bps = 0;
   for (const DemandRecord& row : user.records.demand) {
-    if (std::exchange(previous_bps, row.demand_bps) > 0 || row.demand_bps == 0) continue;
+    const std::uint32_t rate_bps = std::max(row.demand_bps, row.uplink_demand_bps);
+    if (std::exchange(previous_bps, rate_bps) > 0 || rate_bps == 0) continue;
     const Epoch epoch = round_up_to_epoch(row.time);
     if (!is_measured(user, row.time) || !entitled.contains(epoch)) continue;
     const Epoch end_epoch = entitled.find_next_span(epoch)->end;
@@ -338,30 +337,6 @@ bool is_unserved_at_end(const UserTimeline& user) {
 
 }  // namespace
 
-void EpochSeries::add_value(EpochSpan epochs, std::int64_t value) {
-  if (epochs.is_empty()) return;
-  changes_[epochs.start] += value;
-  changes_[epochs.end] -= value;
-}
-
-void EpochSeries::merge_series(const EpochSeries& other) {
-  std::ranges::transform(changes_, other.changes_, changes_.begin(), std::plus());
-}
-
-std::vector<std::int64_t> EpochSeries::get_values() const {
-  std::vector<std::int64_t> values(changes_.get_epochs().get_length() - 1);
-  std::partial_sum(changes_.begin(), changes_.end() - 1, values.begin());
-  return values;
-}
-
-double EpochSeries::get_mean(EpochSpan epochs) const {
-  if (epochs.is_empty()) return 0;
-  const std::vector<std::int64_t> values = get_values();
-  const auto first = values.begin() + (epochs.start - changes_.get_epochs().start);
-  return std::accumulate(first, first + epochs.get_length(), 0.0) /
-         static_cast<double>(epochs.get_length());
-}
-
 void PopulationMeasures::merge_measures(const PopulationMeasures& other) {
   requested += other.requested;
   admitted += other.admitted;
@@ -404,7 +379,8 @@ ServiceMeasures::ServiceMeasures(const RunContext& context)
       lost_min_rate_users(context.epochs),
       offered_bps(context.epochs),
       delivered_bps(context.epochs),
-      leased_units(context.epochs) {}
+      leased_units(context.epochs),
+      directions(context.epochs) {}
 
 void ServiceMeasures::add_user(const UserTimeline& user, const std::vector<LinkDrop>& drops) {
   measure_admission(user, *this);
@@ -420,6 +396,7 @@ void ServiceMeasures::add_user(const UserTimeline& user, const std::vector<LinkD
   measure_links(user, *this);
   measure_storms(user, drops, *this);
   measure_traffic(user, *this);
+  directions.add_user(user);
   for (const GrantSpan& span : user.interfered_grants)
     interfered_grant_epochs += span.epochs.get_length();
   unserved_users_at_end += is_unserved_at_end(user);
@@ -464,6 +441,7 @@ void ServiceMeasures::merge_measures(const ServiceMeasures& other) {
   offered_bps.merge_series(other.offered_bps);
   delivered_bps.merge_series(other.delivered_bps);
   leased_units.merge_series(other.leased_units);
+  directions.merge_measures(other.directions);
 }
 
 PopulationMeasures ServiceMeasures::sum_populations() const {

@@ -8,26 +8,12 @@
 #include <vector>
 
 #include "checker/containers/duration_histogram.hpp"
+#include "checker/measures/direction_measures.hpp"
 #include "checker/measures/outages.hpp"
 #include "checker/records/link_events.hpp"
 #include "checker/records/user_timeline.hpp"
 
 namespace skylease::checker {
-
-/// A sum over users for each epoch of the run.
-class EpochSeries {
- public:
-  explicit EpochSeries(EpochSpan epochs) : changes_(EpochSpan{epochs.start, epochs.end + 1}) {}
-
-  void add_value(EpochSpan epochs, std::int64_t value);
-  void merge_series(const EpochSeries& other);
-  /// The result starts with the first epoch of the run.
-  std::vector<std::int64_t> get_values() const;
-  double get_mean(EpochSpan epochs) const;
-
- private:
-  EpochVector<std::int64_t> changes_;
-};
 
 struct PopulationMeasures {
   std::uint64_t requested = 0;
@@ -131,6 +117,7 @@ struct ServiceMeasures {
   EpochSeries offered_bps;
   EpochSeries delivered_bps;
   EpochSeries leased_units;
+  DirectionMeasures directions;
   /// Each user's mean delivered rate over its active epochs.
   std::vector<std::uint32_t> user_rates_bps;
 };

@@ -7,6 +7,7 @@
 #include "checker/parallel.hpp"
 #include "checker/promises/spare_backhaul.hpp"
 #include "checker/promises/spare_capacity.hpp"
+#include "checker/records/uplink_service.hpp"
 #include "history/enum_names.hpp"
 #include "radio/link_budget.hpp"
 
@@ -85,7 +86,9 @@ std::optional<Displacement> find_displacement(const UserTimeline& user, EpochSpa
     if (user.is_supported(*grant, epoch)) same_grants.grants.push_back(grant);
   }
   same_grants.compute_rate(user.get_min_rate_bps(epoch));
-  if (same_grants.rate_bps < user.get_min_rate_bps(epoch)) return std::nullopt;
+  if (same_grants.rate_bps < user.get_min_rate_bps(epoch) ||
+      !carries_uplink_minimum(user, same_grants, epoch))
+    return std::nullopt;
 
   Displacement displacement{
       .epochs = unserved,
@@ -108,6 +111,13 @@ std::optional<Displacement> find_displacement(const UserTimeline& user, EpochSpa
          std::min(previous.unit_count, count_units_for_rate(*grant, floor_rate_bps)),
          grant->version, grant->origin, find_grant_loss_cause(user, *grant, epoch),
          get_granted_unit_rate(*grant)});
+  }
+  if (displacement.lost_beams.empty()) {
+    // No rate fell, so the uplink fails because the units moved to other slots.
+    const GrantRecord& grant = *same_grants.grants.front();
+    displacement.lost_beams.push_back({get_beam(grant), grant.units.unit_count, grant.version,
+                                       grant.origin, OutageCause::uplink_power,
+                                       get_granted_unit_rate(grant)});
   }
   mark_immaterial_beams(user, same_grants.grants, user.get_working_grants(epoch), displacement);
   return displacement;
@@ -204,6 +214,7 @@ bool has_replacement_failed(const UserTimeline& user, const LostBeam& lost, Epoc
         has_undetected_failure(user, grant, epoch))
       rate_bps += grant.rate_bps;
   }
+  if (rate_bps == 0) return false;
   for (const GrantRecord* grant : user.get_working_grants(epoch)) {
     if (!is_copy(*grant)) rate_bps += grant->rate_bps;
   }

@@ -181,8 +181,9 @@ class ShortfallCheck {
       }
       std::map<BeamIndex, EpochVector<Cqi>> cqis_by_beam;
       for (const EpochSpan span : operating) {
-        channel_.visit_coverage(
-            node, span, max_cqi, [&](BeamIndex index, EpochSpan covered, Cqi cqi) {
+        channel_.visit_floor_coverage(
+            node, span, shortfall_.terms.acknowledged_minimums,
+            [&](BeamIndex index, EpochSpan covered, Cqi cqi) {
               if (cqi > 0)
                 cqis_by_beam.try_emplace(index, epochs).first->second.add_value(covered, cqi);
             });
@@ -269,7 +270,8 @@ class ShortfallCheck {
     }
     const auto acquisitions = usage.get_acquisitions(range);
     if (acquisitions.empty()) return;
-    const EpochSet signal = channel_.get_supported_epochs(beam, 1, range);
+    const EpochSet signal =
+        channel_.get_floor_epochs(beam, 1, range, shortfall_.terms.acknowledged_minimums);
     for (const RankSpan& own : find_overlapping(shortfall_.ranks, epochs)) {
       for (const NeededUnits* row : acquisitions) {
         const EpochSpan overlap = row->epochs.clip_to(epochs).clip_to(own.epochs);

@@ -124,6 +124,7 @@ class AdmissionReplay {
     const AdmissionRecord& current = last_acknowledgement_;
     return request.min_rate_bps > 0 &&
            (!is_admitted() || request.min_rate_bps > current.min_rate_bps ||
+            request.rates.min_uplink_bps > current.rates.min_uplink_bps ||
             request.max_links < current.max_links || request.protection > current.protection);
   }
 

@@ -1,13 +1,27 @@
 #include "checker/records/terms_history.hpp"
 
+#include <functional>
 #include <utility>
+
+#include "checker/records/rank.hpp"
 
 namespace skylease::checker {
 namespace {
 
+std::uint32_t get_lower(std::uint32_t first, std::uint32_t second) {
+  return std::min(first, second);
+}
+
+DuplexRate get_lower(DuplexRate first, DuplexRate second) {
+  return {std::min(first.downlink_bps, second.downlink_bps),
+          std::min(first.uplink_bps, second.uplink_bps)};
+}
+
+DuplexRate get_duplex_minimum(const AdmissionRecord& row) { return row.get_rates().clamp_rate({}); }
+
 template <typename Value>
 void lower_values(StepFunction<Value>& function, Epoch epoch, Value limit) {
-  function.transform_values(epoch, [&](Value value) { return std::min(value, limit); });
+  function.transform_values(epoch, [&](Value value) { return get_lower(value, limit); });
 }
 
 template <typename Value>
@@ -17,13 +31,15 @@ void raise_values(StepFunction<Value>& function, Epoch epoch, Value limit) {
 
 auto tie_terms(const AdmissionRecord& row) {
   return std::tie(row.min_rate_bps, row.max_rate_bps, row.priority, row.weight, row.max_links,
-                  row.protection);
+                  row.protection, row.rates);
 }
 
 }  // namespace
 
 bool has_lower_terms(const AdmissionRecord& row, const AdmissionRecord& reference) {
-  return row.min_rate_bps < reference.min_rate_bps || row.priority < reference.priority;
+  const DuplexRate minimum = get_duplex_minimum(reference);
+  return get_lower(get_duplex_minimum(row), minimum) != minimum ||
+         row.priority < reference.priority;
 }
 
 void TermsReplay::apply_request(const AdmissionRecord& row, bool is_admitted) {
@@ -37,6 +53,7 @@ void TermsReplay::apply_request(const AdmissionRecord& row, bool is_admitted) {
   }
   if (is_admitted) {
     lower_values(history_.owed_rates_bps, get_epoch(row.time) + 1, row.min_rate_bps);
+    lower_values(history_.owed_duplex_rates, get_epoch(row.time) + 1, get_duplex_minimum(row));
   } else if (acknowledgement_ || unacknowledged_requests_.size() > 1 ||
              history_.link_limits.get_steps().size() > 1) {
     raise_values<int>(history_.link_limits, get_epoch(row.time), row.max_links);
@@ -66,20 +83,31 @@ void TermsReplay::apply_acknowledgement(const AdmissionRecord& row, bool was_adm
                      [&](const auto& request) { return request.sequence <= row.sequence; }),
       requests.end());
   const Epoch epoch = get_epoch(row.time);
+  const PairedMinimum minimum{row.min_rate_bps, row.rates.min_uplink_bps};
   if (!std::exchange(acknowledgement_, row)) {
     history_.owed_rates_bps = history_.held_rates_bps = StepFunction(row.min_rate_bps);
+    history_.owed_duplex_rates = StepFunction(get_duplex_minimum(row));
+    history_.acknowledged_minimums = history_.mapped_minimums = StepFunction(minimum);
     if (history_.link_limits.get_value(epoch) == 0)
       history_.link_limits = StepFunction<int>(row.max_links);
   }
   history_.highest_min_rate_bps = std::max(history_.highest_min_rate_bps, row.min_rate_bps);
+  history_.highest_min_downlink_bps =
+      std::max(history_.highest_min_downlink_bps, row.get_rates().min_downlink_bps);
   history_.had_dedicated_protection |= row.protection == Protection::dedicated;
+  history_.had_uplink_minimum |= minimum.uplink_bps > 0;
+  history_.acknowledged_minimums.set_values(epoch, minimum);
+  history_.mapped_minimums.set_values(epoch + rank_delay_epochs, minimum);
 
-  std::uint32_t owed_bps = row.min_rate_bps;
-  for (const AdmissionRecord& request : requests)
-    owed_bps = std::min(owed_bps, request.min_rate_bps);
   const Epoch end_epoch = epoch + change_delay_epochs;
-  lower_values(history_.owed_rates_bps, epoch + 1, owed_bps);
-  history_.owed_rates_bps.set_values(was_admitted ? end_epoch : epoch, owed_bps);
+  const auto update_owed_rates = [&](auto& owed_rates, auto get_minimum) {
+    auto owed = get_minimum(row);
+    for (const AdmissionRecord& request : requests) owed = get_lower(owed, get_minimum(request));
+    lower_values(owed_rates, epoch + 1, owed);
+    owed_rates.set_values(was_admitted ? end_epoch : epoch, owed);
+  };
+  update_owed_rates(history_.owed_rates_bps, std::mem_fn(&AdmissionRecord::min_rate_bps));
+  update_owed_rates(history_.owed_duplex_rates, get_duplex_minimum);
   raise_values(history_.held_rates_bps, epoch, row.min_rate_bps);
   history_.held_rates_bps.set_values(end_epoch, row.min_rate_bps);
   if (row.sequence < released_sequence_) return;  // The terminal ignores these terms.

@@ -5,6 +5,7 @@
 
 #include "checker/containers/step_function.hpp"
 #include "core/records.hpp"
+#include "radio/uplink.hpp"
 
 namespace skylease::checker {
 
@@ -13,11 +14,19 @@ struct TermsHistory {
   StepFunction<std::uint32_t> owed_rates_bps;
   /// The minimum for which the user may hold floors. During a change it is the higher one.
   StepFunction<std::uint32_t> held_rates_bps;
+  /// The minimums that the network owes in each direction.
+  StepFunction<DuplexRate> owed_duplex_rates;
+  /// The minimum for which the terminal sizes its floors: that of the last acknowledgement.
+  StepFunction<PairedMinimum> acknowledged_minimums;
+  /// The same from the first map that can reflect the acknowledgement.
+  StepFunction<PairedMinimum> mapped_minimums;
   StepFunction<int> link_limits;  ///< 0 where the rows state none.
   std::uint32_t highest_min_rate_bps = 0;
+  std::uint32_t highest_min_downlink_bps = 0;
   std::uint32_t accepted_change_count = 0;
   std::uint32_t refused_change_count = 0;
   bool had_dedicated_protection = false;
+  bool had_uplink_minimum = false;
 
   int get_link_limit(Epoch epoch, const ServiceTerms& scenario_terms) const {
     const int limit = link_limits.get_value(epoch);

@@ -2,22 +2,11 @@
 
 #include <tuple>
 
+#include "checker/records/uplink_service.hpp"
 #include "radio/link_budget.hpp"
 
 namespace skylease::checker {
 namespace {
-
-/// Returns the lowest CQI at which the units of `grant` carry its rate.
-std::optional<Cqi> find_modulation(const Network& network, const GrantRecord& grant) {
-  const Bandwidth bandwidth = network.get_bandwidth(grant.access_node);
-  for (Cqi cqi = 1; cqi <= max_cqi; ++cqi) {
-    if (std::uint64_t{get_unit_rate_bps(cqi, bandwidth)} * grant.units.unit_count >=
-        grant.rate_bps) {
-      return cqi;
-    }
-  }
-  return std::nullopt;
-}
 
 /// Returns the epochs of each non-empty adopted grant between its receipt and its replacement.
 std::vector<GrantSpan> find_held_grants(std::span<const GrantRecord> grants) {
@@ -55,6 +44,14 @@ EpochSet find_planned_epochs(const UserTimeline& user, const GrantRecord& grant,
   return traffic ? epochs - traffic->failed_epochs : epochs;
 }
 
+/// Returns the epochs of `range` in which non-empty `grant` would work on the downlink.
+EpochSet find_working_epochs(const UserTimeline& user, const GrantRecord& grant, EpochSpan range) {
+  const std::optional<Cqi> cqi = find_modulation(user.context.network, grant);
+  if (!cqi) return {};
+  const EpochSet planned = find_planned_epochs(user, grant, *cqi, range);
+  return planned - user.channel.find_jammed_epochs(grant, *cqi, planned, /*includes_rain=*/true);
+}
+
 /// Returns those epochs of `failure` for which interference alone is to blame: the grant is jammed
 /// although the planned channel supports it, or would be jammed even without rain.
 EpochSet find_interfered_epochs(const UserTimeline& user, const GrantSpan& failure) {
@@ -72,7 +69,7 @@ EpochSet find_interfered_epochs(const UserTimeline& user, const GrantSpan& failu
 std::vector<GrantSpan> classify_held_grants(UserTimeline& user) {
   std::vector<GrantSpan> working;
   for (const auto& [grant, held_epochs] : find_held_grants(user.records.grants)) {
-    const EpochSet supported = user.get_supported_epochs(*grant, held_epochs);
+    const EpochSet supported = find_working_epochs(user, *grant, held_epochs);
     for (const EpochSpan epochs : supported) working.push_back({grant, epochs});
     if (supported.contains_span(held_epochs)) continue;
     for (const EpochSpan failed : EpochSet(held_epochs.clip_to(user.context.epochs)) - supported) {
@@ -126,15 +123,15 @@ void limit_rate(const BackhaulTraffic& backhaul, std::int64_t min_rate_bps, Serv
                                      static_cast<double>(span.rate_bps - min_rate_bps) * share);
 }
 
-std::vector<DemandSpan> sample_demand(std::span<const DemandRecord> rows, EpochSpan run_epochs) {
+std::vector<DemandSpan> sample_demand(std::span<const DemandRecord> rows,
+                                      std::uint32_t DemandRecord::*rate_bps, EpochSpan run_epochs) {
   std::vector<DemandSpan> demand;
   for (std::size_t index = 0; index < rows.size(); ++index) {
+    if (rows[index].*rate_bps == 0) continue;
     const Time end = index + 1 < rows.size() ? rows[index + 1].time : infinite_time;
     const EpochSpan epochs =
         run_epochs.clip_to({round_up_to_epoch(rows[index].time), round_up_to_epoch(end)});
-    if (rows[index].demand_bps > 0 && !epochs.is_empty()) {
-      demand.push_back({epochs, rows[index].demand_bps});
-    }
+    if (!epochs.is_empty()) demand.push_back({epochs, rows[index].*rate_bps});
   }
   return demand;
 }
@@ -158,6 +155,17 @@ EpochSet remove_isolated_epochs(const UserTimeline& user, const EpochSet& usable
 }
 
 }  // namespace
+
+std::optional<Cqi> find_modulation(const Network& network, const GrantRecord& grant) {
+  const Bandwidth bandwidth = network.get_bandwidth(grant.access_node);
+  for (Cqi cqi = 1; cqi <= max_cqi; ++cqi) {
+    if (std::uint64_t{get_unit_rate_bps(cqi, bandwidth)} * grant.units.unit_count >=
+        grant.rate_bps) {
+      return cqi;
+    }
+  }
+  return std::nullopt;
+}
 
 void ServiceSpan::compute_rate(std::uint32_t min_rate_bps) {
   const auto sum_rates = [&](std::optional<AccessNodeId> copy_node) {
@@ -186,11 +194,14 @@ UserTimeline::UserTimeline(const RunContext& context, Visibility& visibility, Us
       records(records),
       channel(context, visibility, id, profile),
       admission(replay_admissions(records.admissions)),
-      demand(sample_demand(records.demand, context.epochs)),
+      demand(sample_demand(records.demand, &DemandRecord::demand_bps, context.epochs)),
+      uplink_demand(
+          sample_demand(records.demand, &DemandRecord::uplink_demand_bps, context.epochs)),
       admitted(get_contained_epochs(admission.admitted_times) & context.epochs),
       suspended(get_started_epochs(admission.suspended_times) & admitted) {
   EpochSet demanded;
   for (const DemandSpan& span : demand) demanded.add_span(span.epochs);
+  for (const DemandSpan& span : uplink_demand) demanded.add_span(span.epochs);
   for (const auto& [epochs, rate_bps] : admission.terms.owed_rates_bps.get_steps()) {
     if (rate_bps > 0) guaranteed |= admitted & epochs;
   }
@@ -206,6 +217,8 @@ UserTimeline::UserTimeline(const RunContext& context, Visibility& visibility, Us
     working.add_span(span.epochs);
     if (span.rate_bps >= min_rate_bps) served.add_span(span.epochs);
   }
+  uplink_service = compute_uplink_service(*this);
+  if (admission.terms.had_uplink_minimum) served = served & find_served_uplink_epochs(*this);
   usable = find_usable_epochs(*this);
   connected = remove_isolated_epochs(
       *this, usable, [&](AccessNodeId node) { return channel.get_isolation(node).epochs; });
@@ -218,10 +231,14 @@ UserTimeline::UserTimeline(const RunContext& context, Visibility& visibility, Us
 }
 
 EpochSet UserTimeline::get_supported_epochs(const GrantRecord& grant, EpochSpan range) const {
-  const std::optional<Cqi> cqi = find_modulation(context.network, grant);
-  if (!cqi) return {};
-  const EpochSet planned = find_planned_epochs(*this, grant, *cqi, range);
-  return planned - channel.find_jammed_epochs(grant, *cqi, planned, /*includes_rain=*/true);
+  EpochSet epochs = find_working_epochs(*this, grant, range);
+  if (!admission.terms.had_uplink_minimum || epochs.is_empty()) return epochs;
+  const Cqi cqi = find_modulation(context.network, grant).value();
+  const TermsHistory& terms = admission.terms;
+  epochs =
+      epochs & channel.get_floor_epochs(get_beam(grant), cqi, range, terms.acknowledged_minimums);
+  if (terms.mapped_minimums.get_steps().size() == 1) return epochs;
+  return epochs & channel.get_floor_epochs(get_beam(grant), cqi, range, terms.mapped_minimums);
 }
 
 std::span<const GrantRecord* const> UserTimeline::get_working_grants(Epoch epoch) const {

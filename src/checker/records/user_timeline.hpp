@@ -42,6 +42,15 @@ struct DemandSpan {
   std::int64_t rate_bps = 0;
 };
 
+/// Consecutive epochs in which the working grants can carry one rate on the uplink.
+struct UplinkSpan {
+  EpochSpan epochs;
+  std::int64_t rate_bps = 0;  ///< Above the user's minimum and demand, it is only a lower bound.
+};
+
+/// Returns the lowest CQI at which the units of `grant` carry its rate.
+std::optional<Cqi> find_modulation(const Network& network, const GrantRecord& grant);
+
 /// One user's rows joined with the true channel. Every check and measure of a user reads this.
 struct UserTimeline {
   /// Valid until `visibility` is used for another user.
@@ -54,7 +63,8 @@ struct UserTimeline {
   }
   /// Returns the working grants of `epoch`.
   std::span<const GrantRecord* const> get_working_grants(Epoch epoch) const;
-  /// Returns the epochs of `range` in which non-empty `grant` would work if the user held it.
+  /// Returns the epochs of `range` in which non-empty `grant` would work if the user held it, and
+  /// would carry its share of an uplink minimum.
   EpochSet get_supported_epochs(const GrantRecord& grant, EpochSpan range) const;
   bool is_supported(const GrantRecord& grant, Epoch epoch) const {
     return !get_supported_epochs(grant, {epoch, epoch + 1}).is_empty();
@@ -67,7 +77,9 @@ struct UserTimeline {
   UserChannel channel;
   AdmissionHistory admission;
   std::vector<DemandSpan> demand;
+  std::vector<DemandSpan> uplink_demand;
   std::vector<ServiceSpan> service;
+  std::vector<UplinkSpan> uplink_service;    ///< Empty without an uplink minimum or demand.
   std::vector<GrantSpan> interfered_grants;  ///< Held grants that interference alone made fail.
 
   EpochSet admitted;
@@ -76,7 +88,7 @@ struct UserTimeline {
   /// The admitted epochs in which the user needs service, for a minimum or for demand.
   EpochSet active;
   EpochSet working;    ///< With any working grant.
-  EpochSet served;     ///< With working grants that carry the minimum, if there is one.
+  EpochSet served;     ///< With working grants that carry the minimum in both directions.
   EpochSet usable;     ///< With any usable access node.
   EpochSet connected;  ///< With a usable access node that no partial cut isolates.
   Exemptions exemptions;

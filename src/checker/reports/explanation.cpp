@@ -88,11 +88,17 @@ void add_recorded_events(const UserTimeline& user, OpeningRowCounts skipped,
     if (has_terms && (row.min_rate_bps > 0 || user.has_minimum() || row.priority > 0))
       description +=
           fmt::format(", minimum {}, priority {}", format_rate(row.min_rate_bps), row.priority);
+    if (has_terms && row.rates.min_uplink_bps > 0) {
+      description += fmt::format(", for {} down and {} up", format_rate(row.rates.min_downlink_bps),
+                                 format_rate(row.rates.min_uplink_bps));
+    }
     if (row.change_refusal != AdmissionReason::none)
       description += ", change refused" + format_reason(get_name(row.change_refusal));
   }
   for (const DemandRecord& row : user.records.demand.subspan(skipped.demand)) {
     events.push_back({{row.time, row.time}, "demand", format_rate(row.demand_bps)});
+    if (row.uplink_demand_bps > 0)
+      events.back().description += fmt::format(", and {} up", format_rate(row.uplink_demand_bps));
   }
   for (const LinkRecord& link : user.records.links) {
     events.push_back({{link.start, link.end},

@@ -344,16 +344,40 @@ void add_user_rates(std::vector<std::uint32_t> rates_bps, Report& report) {
                               {"geometric_mean", count > 0 ? std::exp(log_sum / count) : 0}};
 }
 
-void add_bounds(const std::optional<RunBounds>& bounds, Report& report) {
-  const RunBounds values = bounds.value_or(RunBounds{});
+void add_traffic_bound(const std::optional<RunBounds>& bounds, TrafficBound RunBounds::*direction,
+                       Report& traffic) {
+  const auto [bound_bps, delivered_bps] = bounds ? *bounds.*direction : TrafficBound{};
   const auto make_value = [&](double value) { return bounds ? Report(value) : Report(); };
-  report["traffic"]["bound_gbps"] = make_value(values.traffic_bound_bps / bps_per_gbps);
-  report["traffic"]["sampled_delivered_gbps"] =
-      make_value(values.sampled_delivered_bps / bps_per_gbps);
-  report["traffic"]["share_of_bound"] =
-      make_value(divide_or_zero(values.sampled_delivered_bps, values.traffic_bound_bps));
+  traffic["bound_gbps"] = make_value(bound_bps / bps_per_gbps);
+  traffic["sampled_delivered_gbps"] = make_value(delivered_bps / bps_per_gbps);
+  traffic["share_of_bound"] = make_value(divide_or_zero(delivered_bps, bound_bps));
+}
+
+void add_bounds(const std::optional<RunBounds>& bounds, Report& report) {
+  add_traffic_bound(bounds, &RunBounds::downlink, report["traffic"]);
   report["forced_link_changes_per_user_minute"] =
-      make_value(values.forced_link_changes_per_user_minute);
+      bounds ? Report(bounds->forced_link_changes_per_user_minute) : Report();
+}
+
+void add_directions(const RunContext& context, const Findings& findings, Report& report) {
+  const DirectionMeasures& measures = findings.service.directions;
+  if (!measures.has_uplink) return;
+  const auto make_direction = [&](const DirectionEpochs& minimums, const EpochSeries& offered_bps,
+                                  const EpochSeries& delivered_bps,
+                                  TrafficBound RunBounds::*bound) {
+    Report direction = {
+        {"min_rate_availability", 1 - divide_or_zero(minimums.lost_count, minimums.total_count)},
+        {"min_rate_user_epochs", {{"total", minimums.total_count}, {"lost", minimums.lost_count}}},
+        {"offered_gbps", offered_bps.get_mean(context.measured_epochs) / bps_per_gbps},
+        {"delivered_gbps", delivered_bps.get_mean(context.measured_epochs) / bps_per_gbps}};
+    add_traffic_bound(findings.bounds, bound, direction);
+    return direction;
+  };
+  report["directions"] = {
+      {"downlink", make_direction(measures.downlink_minimums, findings.service.offered_bps,
+                                  findings.service.delivered_bps, &RunBounds::downlink)},
+      {"uplink", make_direction(measures.uplink_minimums, measures.offered_uplink_bps,
+                                measures.delivered_uplink_bps, &RunBounds::uplink)}};
 }
 
 }  // namespace
@@ -371,6 +395,7 @@ Report make_report(const RunContext& context, const Findings& findings) {
   add_traffic(context, findings.service, report);
   add_user_rates(findings.service.user_rates_bps, report);
   add_bounds(findings.bounds, report);
+  add_directions(context, findings, report);
   if (Report backhaul = make_backhaul_report(context); !backhaul.is_null()) {
     backhaul["restore_ms"] = make_recovery_distribution(findings.service.lease_restore_times);
     report["backhaul"] = std::move(backhaul);

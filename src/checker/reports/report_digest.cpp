@@ -100,6 +100,18 @@ std::string format_traffic_bound(const Report& traffic) {
                      100 * get_number(traffic["share_of_bound"]));
 }
 
+std::string format_direction(const Report& report, const char* name) {
+  if (!report.contains("directions")) return "";
+  const Report& direction = report["directions"][name];
+  std::string text =
+      fmt::format("minimums {:.5f}% available; {:.3f} of {:.3f} Gbit/s delivered",
+                  100 * get_number(direction["min_rate_availability"]),
+                  get_number(direction["delivered_gbps"]), get_number(direction["offered_gbps"]));
+  if (!direction["bound_gbps"].is_null())
+    text += fmt::format(", {:.1f}% of the bound", 100 * get_number(direction["share_of_bound"]));
+  return text;
+}
+
 std::string format_link_changes(const Report& report) {
   const Report& forced = report["forced_link_changes_per_user_minute"];
   return fmt::format(
@@ -200,6 +212,8 @@ Figures list_traffic_figures(const Report& report) {
                               get_number(report["traffic"]["offered_gbps"]),
                               get_number(report["leased_blocks_per_epoch"]))},
       {"Traffic bound", format_traffic_bound(report["traffic"])},
+      {"Downlink", format_direction(report, "downlink")},
+      {"Uplink", format_direction(report, "uplink")},
       {"Backhaul", format_backhaul(report)},
       {"Restore after a lost lease",
        report.contains("backhaul") ? format_distribution(report["backhaul"]["restore_ms"]) : ""},

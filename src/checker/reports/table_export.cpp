@@ -82,13 +82,15 @@ struct ExportJob {
 };
 
 void format_row(const AdmissionRecord& row, CsvBuffer& csv) {
+  const ContractRates rates = row.get_rates();
   csv.add_row(row.time, row.user, row.sequence, get_name(row.event), row.min_rate_bps,
               get_name(row.reason), row.priority, row.admission_epoch, row.max_rate_bps, row.weight,
-              row.max_links, get_name(row.change_refusal));
+              row.max_links, get_name(row.change_refusal), rates.min_downlink_bps,
+              rates.max_downlink_bps, rates.min_uplink_bps, rates.max_uplink_bps);
 }
 
 void format_row(const DemandRecord& row, CsvBuffer& csv) {
-  csv.add_row(row.time, row.user, row.demand_bps);
+  csv.add_row(row.time, row.user, row.demand_bps, row.uplink_demand_bps);
 }
 
 void format_row(const ExternalRecord& row, CsvBuffer& csv) {
@@ -304,18 +306,29 @@ void write_channels(const ExportJob& job, const RunContext& context, const auto&
   });
 }
 
+template <bool includes_uplink>
 void export_coverage(const ExportJob& job, const RunContext& context) {
   write_channels(job, context, [&](UserId user, const UserChannel& channel, CsvBuffer& csv) {
     for (const AccessNodeId node : channel.find_candidates()) {
-      std::map<std::pair<BeamIndex, Cqi>, EpochSet> coverage;
-      channel.visit_coverage(node, context.epochs, max_cqi,
-                             [&](BeamIndex beam, EpochSpan epochs, Cqi cqi) {
-                               if (cqi > 0) coverage[{beam, cqi}].add_span(epochs);
-                             });
+      std::map<std::tuple<BeamIndex, Cqi, double>, EpochSet> coverage;
+      channel.visit_coverage(
+          node, context.epochs, max_cqi, [&](BeamIndex beam, EpochSpan epochs, Cqi cqi) {
+            if (cqi == 0) return;
+            const double block_snr_db =
+                includes_uplink ? get_block_snr_db(channel.get_uplink(node, cqi, epochs.start)) : 0;
+            coverage[{beam, cqi, block_snr_db}].add_span(epochs);
+          });
+      const ReturnCarrier carrier = get_return_carrier(context.network.get_payload(node));
       for (const auto& [key, epochs] : coverage) {
+        const auto [beam, cqi, block_snr_db] = key;
+        const std::uint32_t unit_rate_bps = get_unit_rate_bps(cqi, carrier.forward_bandwidth);
         for (const auto [start, end] : to_times(epochs)) {
-          csv.add_row(user, node, key.first, start, end,
-                      get_unit_rate_bps(key.second, context.network.get_bandwidth(node)));
+          if constexpr (includes_uplink) {
+            csv.add_row(user, node, beam, start, end, unit_rate_bps, cqi,
+                        carrier.forward_bandwidth.get_mhz(), carrier.bandwidth_ratio, block_snr_db);
+          } else {
+            csv.add_row(user, node, beam, start, end, unit_rate_bps);
+          }
         }
       }
     }
@@ -419,9 +432,9 @@ constexpr Table tables[] = {
     {"access_nodes", "access_node,kind,name,beam_count,bandwidth_mhz", export_access_nodes},
     {"admissions",
      "time_ms,user,sequence,event,min_rate_bps,reason,priority,admission_epoch,max_rate_bps,weight,"
-     "max_links,change_refusal",
+     "max_links,change_refusal,min_downlink_bps,max_downlink_bps,min_uplink_bps,max_uplink_bps",
      export_records<AdmissionRecord>},
-    {"demand", "time_ms,user,demand_bps", export_records<DemandRecord>},
+    {"demand", "time_ms,user,demand_bps,uplink_demand_bps", export_records<DemandRecord>},
     {"external", "time_ms,user,lat_deg,lon_deg,min_rate_bps,max_links",
      export_records<ExternalRecord>},
     {"links", "user,access_node,start_ms,end_ms,end_reason", export_records<LinkRecord>},
@@ -441,7 +454,11 @@ constexpr Table tables[] = {
     {"backhaul", "access_node,gateway,start_epoch,end_epoch,feeder_bps,capacity_bps",
      export_windows<export_backhaul>},
     {"coverage", "user,access_node,beam,start_ms,end_ms,unit_rate_bps",
-     export_windows<export_coverage>},
+     export_windows<export_coverage<false>>},
+    {"uplink_coverage",
+     "user,access_node,beam,start_ms,end_ms,unit_rate_bps,cqi,bandwidth_mhz,uplink_ratio,"
+     "uplink_block_snr_db",
+     export_windows<export_coverage<true>>},
     {"interference", "user,access_node,beam,first_unit,version,start_epoch,end_epoch",
      export_windows<export_interference>},
     {"tiles", "user,tile,region,start_ms,end_ms", export_windows<export_tiles>},
