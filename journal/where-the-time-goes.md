@@ -51,3 +51,33 @@ A simulation of the first 20 s of `zanthe-10x-hotspots` with charged work, on on
 
 **Do 20 million users keep the promises in real time on 200 cores with an MTU of 1,500? If not, which role or link is saturated first, and in which phase?**
 The smallest cluster that answers this has those 200 cores, as 25 machines, and one more that runs no node and checks the history.
+
+## 20 million users on 200 cores at 9fc3c608
+
+25 virtual machines of 8 AMD EPYC cores: 8 for terminal hosts, 9 for access nodes, 8 for controllers, gateways and the registry. Their speeds differed by a factor of 2.4 in a short test.
+Their network is a tunnel in user space with an MTU of 1,500, which runs on the same cores.
+
+**Both runs collapsed, and did not recover.** Neither history was checked.
+
+| Run | Admitted at the end | Of them minimums |
+|---|---|---|
+| `zanthe-10x-hotspots`, seed 32001 | 10.2 million | 58 |
+| A diagnostic without crowds and faults, whose 18.7 million users arrive over 50 s; seed 32002. Four contended machines were replaced | 4.0 million | 27,000 |
+
+No phase finished, so there are no tails. Cores in the second run, from 30 to 70 s:
+
+| Machines | Cores | Nodes computing | Nodes in the kernel | Launchers, mostly forwarding | Tunnel, sampler, system | Taken by the hypervisor | Threads waiting for a CPU |
+|---|---|---|---|---|---|---|---|
+| Terminal hosts | 64 | 38.1 | 5.4 | 2.6 | 3.5 | 11.5 | 320 |
+| Access nodes | 72 | 25.5 | 11.9 | 6.2 | 11.5 | 8.1 | 1,780 |
+| Controllers, gateways | 64 | 31.3 | 9.8 | 5.0 | 9.1 | 5.2 | 400 |
+
+So the nodes got 122 of the 200 cores, and spent them on a fifth of the users. The loop:
+
+1. On the access nodes' machines, the two forwarding threads were runnable all the time and got about a third of a CPU each, despite a niceness of -10. Those machines dropped a tenth of their packets, none at a node's socket.
+2. Probes failed. At the end, 60% of the access nodes had no gateway, after 690,000 switches.
+3. Terminals lost 12.5 million links and made 16.5 million restores. Leaders reset 174,000 sessions, and answered `commit_timeout` 43 million times.
+4. That is more work for 1: 4.2 million datagrams per second.
+
+The registry reached term 145, so best effort was admitted while minimums were not.
+My guess that the burst of 2 million arrivals per second was the cause was wrong: a fifth of that rate collapsed within 10 s too.
