@@ -34,7 +34,8 @@ Leadership::Leadership(Environment& environment, const EpochClock& clock,
       fencer_(environment, loads_, sessions_),
       inherited_users_(is_warm_ ? adopt_warm_planner() : environment.ledger.list_users()),
       next_timer_(environment.get_time()) {
-  planner_.start_at(epoch_);
+  planner_.start_at(epoch_, !environment.ledger.get_entries().empty() ||
+                                !environment.replica.list_unapplied_entries().empty());
   begin_epoch(epoch_);
 }
 

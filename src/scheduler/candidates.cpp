@@ -161,6 +161,8 @@ void CandidateFinder::Search::add_sampled_satellites() {
   std::size_t count = 0;
   for (const AccessNodeId node : finder_.sampler_.rank_satellites(tile_)) {
     if (count++ % SatelliteSampler::sample_size == 0 && accept_sample()) return;
+    if (std::cmp_greater_equal(end_ - begin_, SatelliteSampler::sample_size))
+      tile_.get_sampling().is_exhausted = true;
     if (!has_candidate(node)) add_node(node, find_link(user_.links, node));
   }
 }
@@ -218,7 +220,7 @@ bool CandidateFinder::Search::accept_sample() {
     }
     counted_node = candidate.node;
     ++usable_node_count;
-    uncontended_node_count += candidate.idle_units >= uncontended_idle_units;
+    uncontended_node_count += candidate.free_copy_units >= uncontended_idle_units;
   }
   // A new leader's sessions are not open yet, which is no evidence of load.
   if (usable_node_count > 0 && uncontended_node_count < max_links_per_user) {

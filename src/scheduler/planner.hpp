@@ -51,8 +51,8 @@ class Planner {
   Planner& operator=(const Planner&) = delete;
 
   /// Call once, before any method except those that add or remove users. Until then the planner
-  /// requests no view.
-  void start_at(Epoch epoch);
+  /// requests no view. With `inherits_leases`, it first needs all access nodes in view.
+  void start_at(Epoch epoch, bool inherits_leases = true);
   /// Marks the access nodes of the views that were computed since the last call as needed.
   void collect_views();
 
@@ -105,7 +105,8 @@ class Planner {
   /// because the lease is only a proposal if the link has changed since.
   void adopt_claim(AccessNodeId node, const UserLease& in_force);
   NodeLoad& get_node(AccessNodeId id) { return nodes_[to_index(id)]; }
-  /// True if the access node covers, or is about to cover, a tile with users or subscribers.
+  /// True if the access node covers, or is about to cover, a tile with users or subscribers. Under
+  /// a dense sky, the tile must also be likely to use it.
   bool needs_node(AccessNodeId id) const { return epoch_ < needed_until_epochs_[to_index(id)]; }
   const std::set<AccessNodeId>& get_needed_nodes() const { return needed_nodes_; }
 
@@ -152,6 +153,9 @@ class Planner {
   void avoid_node(UserState& user, AccessNodeId node) const;
   /// If the view of `tile` is not computed yet, `collect_views` does this later.
   void mark_needed_nodes(TileTable& tile);
+  /// Marks all satellites near `tile` as needed, if its view is partial.
+  void mark_nearby_satellites(TileTable& tile);
+  void mark_needed_node(AccessNodeId node);
   void enter_tile(UserState& user, TileId tile);
   void leave_tile(const UserState& user);
   void queue_users_of_changed_nodes();
@@ -186,6 +190,8 @@ class Planner {
   Epoch epoch_;
   Epoch first_epoch_ = epoch_;
   bool has_started_ = false;
+  /// Until then, any satellite in view can have leases of an earlier leader.
+  Epoch lease_search_end_epoch_ = epoch_;
   PassResult result_;
   Random random_{0};
 

@@ -43,7 +43,8 @@ Planner::Planner(const Network& network, const Tunables& tunables, const Policy&
   }
 }
 
-void Planner::start_at(Epoch epoch) {
+void Planner::start_at(Epoch epoch, bool inherits_leases) {
+  lease_search_end_epoch_ = inherits_leases ? epoch + 2 * tile_sweep_epochs : epoch;
   epoch_ = first_epoch_ = epoch;
   has_started_ = true;
   // A sample finds nearly all access nodes, and the first sweep finds the others.
@@ -426,13 +427,29 @@ void Planner::avoid_node(UserState& user, AccessNodeId node) const {
 
 void Planner::mark_needed_nodes(TileTable& tile) {
   if (!has_started_ || !tile.request_view(views_, epoch_)) return;
-  const auto mark_node = [&](AccessNodeId node) {
-    if (!needs_node(node)) needed_nodes_.insert(node);
-    needed_until_epochs_[to_index(node)] = epoch_ + needed_epochs;
-  };
-  if (tile.is_partial()) std::ranges::for_each(tile.get_nearby_satellites(), mark_node);
-  for (const TilePass& pass : tile.get_passes()) mark_node(pass.node);
-  for (const AccessNodeId cell : tile.get_cells()) mark_node(cell);
+  if (epoch_ < lease_search_end_epoch_) {
+    mark_nearby_satellites(tile);
+  } else if (tile.is_partial()) {
+    // The further ones have a session by the time that they enter the prefix.
+    const std::size_t count =
+        std::max<std::size_t>(tile.get_sampling().prefix_size, satellite_sample_size) +
+        satellite_sample_size;
+    for (const AccessNodeId node : tile.get_nearby_satellites() | std::views::take(count))
+      mark_needed_node(node);
+  }
+  for (const TilePass& pass : tile.get_passes()) mark_needed_node(pass.node);
+  for (const AccessNodeId cell : tile.get_cells()) mark_needed_node(cell);
+}
+
+void Planner::mark_nearby_satellites(TileTable& tile) {
+  if (!tile.is_partial() || std::exchange(tile.get_sampling().all_needed_epoch, epoch_) == epoch_)
+    return;
+  for (const AccessNodeId node : tile.get_nearby_satellites()) mark_needed_node(node);
+}
+
+void Planner::mark_needed_node(AccessNodeId node) {
+  if (!needs_node(node)) needed_nodes_.insert(node);
+  needed_until_epochs_[to_index(node)] = epoch_ + needed_epochs;
 }
 
 void Planner::enter_tile(UserState& user, TileId tile) {

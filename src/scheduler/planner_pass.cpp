@@ -132,7 +132,11 @@ int Planner::plan_user(UserIndex index) {
   const bool may_move =
       (joint_allocator_.accepts_user(user) && !user.inherited) || is_dwell_over(user);
   if (!fast_path_.try_plan_user(user, may_move, epoch_, result_.pass)) {
-    return plan_with_allocator(index);
+    const int delay = plan_with_allocator(index);
+    if (std::exchange(user.tile_table->get_sampling().is_exhausted, false) ||
+        (user.phase == UserPhase::reserving && user.unmet_count > 0))
+      mark_nearby_satellites(*user.tile_table);
+    return delay;
   }
   user.inherited = false;
   return choose_review_delay(user, fast_path_.get_validity());

@@ -34,6 +34,10 @@ struct TileSampling {
   SortedKeys cumulative_weights;
   std::uint16_t total_weight = 0;
   std::uint32_t prefix_size = 0;
+  /// A search has needed satellites beyond a whole sample. The planner resets this.
+  bool is_exhausted = false;
+  /// When the planner last marked all nearby satellites as needed.
+  Epoch all_needed_epoch = std::numeric_limits<Epoch>::min();
 };
 
 /// A compact copy of the current view of one tile.

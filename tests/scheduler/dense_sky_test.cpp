@@ -79,6 +79,33 @@ TEST_F(DenseSkyTest, DemandFarBelowTheShareOfAFullBeamAddsNoLink) {
   EXPECT_EQ(replan_users(200, 100'000), 0);
 }
 
+TEST_F(DenseSkyTest, CopiesCountAsLoadThatExtendsThePrefix) {
+  EXPECT_GT(plan_users(3000, 1'000'000, 0).size(), SatelliteSampler::sample_size);
+}
+
+TEST_F(DenseSkyTest, PlannerNeedsOnlyPreferredSatellitesUntilTheyAreFull) {
+  const auto run_epochs = [&](Epoch first_epoch, Epoch end_epoch) {
+    for (Epoch epoch = first_epoch; epoch < end_epoch; ++epoch) planner.begin_epoch(epoch);
+  };
+  EXPECT_GT(planner.get_needed_nodes().size(), 150);
+  run_epochs(2, 2 * needed_epochs);
+  EXPECT_THAT(planner.get_needed_nodes().size(), testing::AllOf(testing::Ge(24), testing::Le(32)));
+  for (std::uint32_t index = 0; index < network.get_access_node_count(); ++index) {
+    const auto node = to_id<AccessNodeId>(index);
+    if (!planner.needs_node(node)) planner.disconnect_node(node);
+  }
+  plan_users(100, 1'000'000, 0);
+  EXPECT_LE(planner.get_needed_nodes().size(), 32);
+  plan_users(1000, 10'000'000, 0);
+  EXPECT_GT(planner.get_needed_nodes().size(), 150);
+}
+
+TEST_F(DenseSkyTest, FirstLeaderNeedsOnlyPreferredSatellites) {
+  Planner first(network, tunables, get_policy("price"), RegionId{}, views, 0);
+  first.start_at(0, /*inherits_leases=*/false);
+  EXPECT_THAT(first.get_needed_nodes().size(), testing::AllOf(testing::Ge(24), testing::Le(32)));
+}
+
 Candidate make_candidate(const UserState& user, AccessNodeId node, float share_units,
                          int idle_units = 0) {
   return {.node = node,
