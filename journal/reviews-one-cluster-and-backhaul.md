@@ -3,7 +3,7 @@
 A model that wrote none of the changes compared ef176245 with 3a93495c, and asked of each changed test whether it is as strict as before.
 The review is partial, and by reading, except for the pinned seeds. No finding about the checker was reproduced with a planted history. Nothing was repaired.
 
-## Open findings, worst first
+## Findings, worst first
 
 | Change | What it no longer detects | Smallest strict repair |
 |---|---|---|
@@ -16,6 +16,13 @@ The review is partial, and by reading, except for the pinned seeds. No finding a
 | `is_epoch_of_move` | Any customer that ever moves can fall to a rank in the 5 s before a takeover, without a move then | Require a changed tile or cell at the takeover |
 | `specs/holds.pml` | The configurations with moves and with a region's `recover` are gone. The registry's search samples both, but is not exhaustive | Model both again |
 | `WaitForALockPostponesTheRepeatsOfARequest` | It was deleted with the lock, and has no replacement for the wait for a hold | Port it, with the registry stopped |
+
+The five findings about the checker were repaired later, each with a planted history. The repairs differ from the table in these ways:
+
+- The registry's leader records its term once per second, which gives both its identity and the term starts. Histories without those rows are judged as before.
+- A rank needs a changed position at the takeover, not a changed tile, because a move out of a tile and back is not recorded.
+- A grant is also accepted if the predecessor crashed, and can have lost its request.
+- Preemptions for backhaul still count as `preemption`. The narrower excuse exposed one failure, `standby_capacity_of_a_bent_pipe_is_partial`.
 
 ## Pinned seeds
 

@@ -83,6 +83,18 @@ foreach(class seed IN ZIP_LISTS classes seeds)
   add_test(NAME fault_search.former_failures.charged.${class}.${seed}
     COMMAND fault_search --class ${class} --seed ${seed} --count 1 --jobs 1)
 endforeach()
+# Former expected failures. Each also passed with three other values of `run.seed`, at 90% of the
+# time limits.
+set(classes clocks low-limits low-limits small single single single)
+set(seeds 469 1237 2155 93002093 5300056 5500004 5500053)
+foreach(seed IN ITEMS 5047 5298 640041 640178 920005 9400707)
+  list(APPEND classes several)
+  list(APPEND seeds ${seed})
+endforeach()
+foreach(class seed IN ZIP_LISTS classes seeds)
+  add_test(NAME fault_search.former_failures.charged.${class}.${seed}
+    COMMAND fault_search --class ${class} --seed ${seed} --count 1 --jobs 1)
+endforeach()
 # In these seeds, candidates once computed geometry for longer than their election timeout.
 foreach(seed IN ITEMS 12 20)
   add_test(NAME fault_search.former_failures.dense.${seed}

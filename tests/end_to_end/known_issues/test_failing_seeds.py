@@ -6,9 +6,9 @@ import pytest
 from expected_failure import mark_known_issue
 from search_replay import assert_search_passes
 
-SEEDS = [("clocks", 469), ("small", 93002093), ("no-fault", 9100001),
-         *(("single", seed) for seed in (5300056, 5500004, 5500053, 9100066, 9100108, 9400809)),
-         *(("several", seed) for seed in (5238, 5298, 5500007, 9400457, 9400707))]
+SEEDS = [("no-fault", 9100001),
+         *(("single", seed) for seed in (9100066, 9100108, 9400809, 9700686)),
+         *(("several", seed) for seed in (5238, 5500007, 9400457, 9700517))]
 
 
 @mark_known_issue("a stored failure; any change of timing can hide it without fixing it")

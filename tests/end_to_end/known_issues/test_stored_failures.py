@@ -9,8 +9,8 @@ from search_replay import assert_search_passes
 
 SEARCH_DIRECTORY = Path(__file__).resolve().parents[2] / "fault_search"
 SEEDS = {
-    "several": (5047, 4100364, 640041, 640178, 920005),
-    "low-limits": (1237, 2155, 3866),
+    "several": (4100364,),
+    "low-limits": (3866,),
 }
 REPLAYS = {
     **{path.stem: ("--replay", path)
