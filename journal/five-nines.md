@@ -54,18 +54,45 @@ city's busiest satellite and one of its cell. Its 5th percentile is of the citie
 One simulation with seed 11, with 22%, the margin only on half-idle beams, and a planner that ignores the share: 12.8 lost epochs per million, 405.3 Gbit/s, and a 5th percentile of 146 kbit/s.
 The worst tile rose from 99.858% to 99.921%, and was under the storm over Java. Iquitos and Kisangani had 1,310 of the 1,955 lost epochs.
 
-## Decision
+Candidate 60afa31b had 17% and all rules of the planner, with the wide margin. Three real runs alternated with 701d347:
 
-Only the access node's share is in the product, with 17%, and it has no full-size figure yet. Commit 10418c41 also has the planner's rules, which I withdrew:
+| | Lost epochs per million | Worst tile | Gbit/s | 5th percentile, kbit/s | Cores | GiB |
+|---|---|---|---|---|---|---|
+| 701d347 | 50 to 51 | not noted | 408 | 175 | 11.4 to 13.3 | 6.9 |
+| 60afa31b | 8.6 to 8.8 | 99.97 to 99.98% | 400.9 to 401.9 | 146 | 12.5 to 14 | 7.2 |
+
+## Withdrawn rules
+
+At first only the access node's share stayed in the product. Commit 10418c41 also has the planner's rules, which I withdrew:
 
 - With the cell factor, a town beside seven full cells admitted 18 of the 20 minimums that fit. Minimums probably left the cells to which the forecast had charged them.
 - With the preference for an unused share and the copies without a margin, three pinned seeds failed: two with `overcommit`, and one with `displaced_minimum`. I did not trace them. They may be older races: the share alone fails another
   stored scenario, now a known failure, and without any of these rules two other tests of faults failed.
 
+## Decision
+
+- **Copies of minimums on a cell get their units first.** This replaces the cell factor. No floor moves, so admission is as before. It rests on the same assumption about failures.
+- **The access node derives the wide margin.** The lease keeps the modulation and `reserve_units` of the headroom, and only asks for the margin, so the size needs no field. The planner asks where 200 units stay idle.
+- Both options are bits of the lease's weight, which a copy does not use. A new flag would make older access nodes reject the plan during an upgrade, and a new field would change the digest.
+- The preference for an unused share, and copies without a margin on full beams, are back as they were. One of 237 pinned seeds failed, with an `overcommit` that the checker charged to a link which the terminal itself had evicted.
+
+Iquitos and Kisangani alone, simulated for 42 s with seed 11, with four kills of each city's busiest satellite and two of its cell:
+
+| With 17% | Lost epochs | Gbit/s | Geometric mean, kbit/s |
+|---|---|---|---|
+| The share alone | 6,736 | 7.60 | 143.4 |
+| The preference, and no margin on full beams | 5,565 | 7.43 | 140.4 |
+| Also the priority for cells | 3,430 | 7.43 | 140.4 |
+
+The full size, simulated with seed 11 and 17%, lost 1,201 epochs, or **7.9 per million**, with 403.9 Gbit/s, a 5th percentile of 148.3 kbit/s, and no violation. Cell failures cost nothing. Three satellites over Iquitos and Kisangani cost
+839 epochs, four over Europe about 260, tunnels 61 and fades 25. The worst tile, near Kaiserslautern, had 99.965%: 8 of its 22,800 epochs.
+
+Each point of the share costs about 1.6 kbit/s of the 5th percentile, so the default is now 15%.
+
 ## What is left
 
-In the two full cities, each further point of availability costs best-effort rate at a nearly constant price, so no value of `copy_share` is likely to meet both targets with a margin. A minimum in a city without a copy
-loses one or two epochs per failure, so those tiles stay far below 99.99%. Two ideas are untried:
+In the two full cities, each further point of availability costs best-effort rate at a nearly constant price, so `copy_share` can meet both targets only narrowly. A minimum without a copy
+loses one or two epochs per failure. A tile with 10,000 epochs may lose one, so **the worst tile misses 99.99%** unless every minimum has a copy, as with `dedicated` protection. Two ideas are untried:
 
 - Three links with half of the minimum each survive any one failure for half the cost of a copy. Floors, claims and the forecast all assume one whole floor, and a handover would have no free link.
 - The second beacon of an epoch would arrive too late for the standby's map, by calculation.

@@ -56,3 +56,25 @@ modulation in the standby until its next review. That cost a second lease change
 In a profile of 5% changed, the fast path takes about 30%. Water levels, prefetch instructions that stall, applying reports, and
 the allocator's reviews of minimums take 10 to 15% each, searches 8% and views 6%. We did not try wider vectors: the only vectorised
 loops take under 5%. Reaching the targets probably needs users stored by tile in one cache line each, and planned a tile at a time.
+
+## Reviews on full beams
+
+A region of `double-grant` reviews 7,700 users per epoch. I took them for needless timers, but a modulation is known only as far as the view, and a third of these reviews change a lease. The waste was that each went through joint planning.
+The fast path now renews a small share in place, and evaluates the joint allocator's gains at constant prices to decide whether to call it.
+
+| `scheduler_benchmark`, largest share for the fast path | Mean pass, ms | Geometric mean, kbit/s | Links per user-minute |
+|---|---|---|---|
+| 200,000 users, none | 15.8 | 3,486 | 1.68 |
+| 100 units | 12.0 | 3,487 | 1.68 |
+| 50,000 users, none | 2.9 | 2,308 | 1.25 |
+| **300 units** | 1.5 | 2,306 | 1.26 |
+| 300 units, and five times the cost of a split: not kept | 2.0 | 2,305 | 1.26 |
+
+These ran once each on a busy machine. At 100 units, a third of the reviews had a larger share, a tenth a split, and 6% a gain. In a simulation of one region with charged work, the median epoch fell from 18 to 11 ms.
+The epochs over 20 ms are the four after a failover (seven before). `double-grant` itself was not run again, so its p99 of 15 ms is not shown.
+
+## Late users at settings
+
+All late users of that simulation lost their satellite within 1.5 s of the leader's failure. Best effort left as late as 0.8 s before a setting, which is less than a failover and a plan; it now leaves 1.8 to 2.8 s before.
+A new leader also reviewed idle users in the ledger's order, over 2.5 s, and now scans that queue for setting satellites. Together these took the region from 12 late users to 3, and 50,000 users under Starlink from 75 to 0.
+All of `zanthe-faults` has 14. Active users and minimums are still reviewed in the ledger's order, which leaves 43 of the Pacific fleet late. `setting-storm` was not run.
