@@ -23,7 +23,7 @@ struct Lease {
   /// The link carries a copy of the minimum: its floor if it has one, else `reserve_units` taken
   /// from the units that other leases leave at `Tunables::copy_level_units`.
   bool protection : 1 = false;
-  std::uint8_t weight : 5 = 1;
+  std::uint8_t weight : 5 = 1;  ///< That of a shared copy holds its `CopyOptions`.
 
   /// Returns an empty floor on beam 0 if the lease has none.
   Floor get_floor() const { return floor_units > 0 ? Floor{beam, cqi, floor_units} : Floor{}; }

@@ -41,7 +41,7 @@ struct Tunables {
   std::int64_t copy_level_units = 100;
   /// Where that is less, they get this fraction of the units that floors leave. See
   /// journal/five-nines.md.
-  double copy_share = 0.17;
+  double copy_share = 0.15;
   /// An access node with at least this many links sends a beacon between two maps, so that
   /// terminals detect its failure earlier. See journal/beacons.md.
   std::int64_t beacon_link_count = 4000;
