@@ -39,7 +39,7 @@
  *   uplink_rate_bps: number,
  *   bottleneck: ?{kind: string, node: ?string, time_s: number},
  *   change_refusal: ?string, name: ?string, fleet: ?string, links: Link[], user: number,
- *   is_stale: boolean, is_host_silent: boolean}} TerminalState
+ *   terminal_type: ?string, is_stale: boolean, is_host_silent: boolean}} TerminalState
  * @typedef {{start: string, duration_s: number, cause: string}} Outage
  * @typedef {{availability: ?number, outage_s: number, unknown_s: number, downlink_bytes: number,
  *   uplink_bytes: number, outages: Outage[]}} TerminalUsage

@@ -59,6 +59,7 @@ function describeTerminal(state) {
   return [
     state.name,
     state.population,
+    state.terminal_type && `type ${state.terminal_type}`,
     state.fleet && `fleet ${state.fleet}`,
     state.admission === "refused" ? describeRefusal(state.reason) : state.admission + reason,
     state.change_pending && "change pending",

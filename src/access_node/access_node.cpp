@@ -114,7 +114,7 @@ class AccessNode final : public Node, public BeamInspector {
     paths_.add_metrics(metrics);
     if (backhaul_) backhaul_->add_metrics(metrics);
     announcer_.add_metrics(metrics);
-    for (BeamIndex beam = 0; beam < get_beam_count(); ++beam) {
+    for (BeamIndex beam = 0; beam < static_cast<BeamIndex>(get_beam_count()); ++beam) {
       metrics["occupied_units"] += get_occupied_unit_count(beam);
     }
     return metrics;

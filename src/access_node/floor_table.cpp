@@ -220,7 +220,7 @@ std::vector<ClaimResult> FloorTable::take_notices(Epoch epoch, const Placement& 
     if (!previous || previous.mapped() != notice) notices.push_back(notice);
   };
   if (rates_) drop_requests_beyond_backhaul(notices);
-  for (BeamIndex beam = 0; beam < get_beam_count(); ++beam) {
+  for (BeamIndex beam = 0; beam < static_cast<BeamIndex>(get_beam_count()); ++beam) {
     if (get_free_units(beam) >= 0) continue;
     std::vector<Cut> cuts = list_cuts(beam, true);
     while (drop_cut_requests(beam, cuts, notices)) cuts = list_cuts(beam, true);
@@ -274,7 +274,7 @@ std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& pla
 
 std::vector<UserId> FloorTable::cut_held_floors() {
   std::vector<UserId> preempted_users;
-  for (BeamIndex beam = 0; beam < get_beam_count(); ++beam) {
+  for (BeamIndex beam = 0; beam < static_cast<BeamIndex>(get_beam_count()); ++beam) {
     beams_[beam].has_preemption = false;
     for (const auto& [user, kept_units] : list_cuts(beam, false)) {
       Entry entry = get_entry(user);
@@ -290,7 +290,7 @@ std::vector<UserId> FloorTable::cut_held_floors() {
 
 std::vector<FloorTable::Entry> FloorTable::list_prevailing_floors() const {
   std::vector<Entry> entries;
-  for (BeamIndex beam = 0; beam < get_beam_count(); ++beam) {
+  for (BeamIndex beam = 0; beam < static_cast<BeamIndex>(get_beam_count()); ++beam) {
     if (!beams_[beam].has_preemption) continue;
     for (const auto& [rank, unit_count] : beams_[beam].units_by_rank) {
       const Entry& entry = entries_.at(rank.user);

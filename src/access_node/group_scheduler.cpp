@@ -90,7 +90,7 @@ void GroupScheduler::reserve_units() {
   boost::container::small_vector<int, default_beam_count> turn_counts(reserved_counts_.size());
   for (const Turn& turn : due_turns_) ++turn_counts[turn.beam];
   const bool has_repeats = !std::ranges::all_of(repeats_, &std::vector<Turn>::empty);
-  for (BeamIndex beam = 0; beam < std::ssize(reserved_counts_); ++beam) {
+  for (BeamIndex beam = 0; beam < static_cast<BeamIndex>(std::ssize(reserved_counts_)); ++beam) {
     int& count = reserved_counts_[beam];
     count = std::clamp(links_.get_floors().get_free_units(beam) / 2, 0,
                        std::max(turn_counts[beam], has_repeats ? count : 0));

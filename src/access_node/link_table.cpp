@@ -300,7 +300,7 @@ std::vector<GrantChange> LinkTable::place_epoch(Epoch epoch, std::uint8_t max_re
   mark_preempted(floors_.grant_requests(epoch, placement_, limiter_ ? &*limiter_ : nullptr));
   if (limiter_) mark_preempted(floors_.cut_floors_to_rate(budget_.get_min_bps()));
   update_links();
-  for (BeamIndex beam = 0; beam < floors_.get_beam_count(); ++beam) {
+  for (BeamIndex beam = 0; beam < static_cast<BeamIndex>(floors_.get_beam_count()); ++beam) {
     placement_.set_awaited_units(beam, floors_.get_awaited_units(beam));
     if (floors_.get_free_units(beam) < contention_threshold_units || placement_.has_waiters(beam))
       placement_.note_contention(beam);
@@ -363,7 +363,7 @@ std::vector<UserLease> LinkTable::list_due_reports(RegionId region, int interval
 }
 
 bool LinkTable::has_shortage() const {
-  for (BeamIndex beam = 0; beam < floors_.get_beam_count(); ++beam) {
+  for (BeamIndex beam = 0; beam < static_cast<BeamIndex>(floors_.get_beam_count()); ++beam) {
     if (placement_.is_contended(beam) && floors_.get_free_units(beam) < units_per_beam / 2)
       return true;
   }

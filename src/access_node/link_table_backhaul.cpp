@@ -16,7 +16,7 @@ void LinkTable::limit_rates() {
   limiter_->update_allowances(
       std::min(rates.get_total_bps(), budget_.get_min_bps()) - mapped_floor_bps_, placement_);
   if (rates.get_free_bps() >= rates.get_capacity_bps() / contention_divisor) return;
-  for (BeamIndex beam = 0; beam < floors_.get_beam_count(); ++beam) {
+  for (BeamIndex beam = 0; beam < static_cast<BeamIndex>(floors_.get_beam_count()); ++beam) {
     if (floors_.get_free_units(beam) < units_per_beam) placement_.note_contention(beam);
   }
 }

@@ -67,7 +67,7 @@ bool Placement::is_reassignable(BeamIndex beam) const {
 }
 
 std::vector<GrantChange> Placement::place_links(const PlanLevelGetter& get_plan_level) {
-  for (BeamIndex beam = 0; beam < std::ssize(beams_); ++beam) {
+  for (BeamIndex beam = 0; beam < static_cast<BeamIndex>(std::ssize(beams_)); ++beam) {
     if (!beams_[beam]) continue;
     update_renewals(beam);
     const auto get_level = [&](RegionId region) { return get_plan_level(region, beam); };
@@ -221,7 +221,7 @@ std::vector<GrantChange> Placement::list_links() const {
 
 std::vector<ForeignLoad> Placement::get_foreign_loads(RegionId region) {
   std::vector<ForeignLoad> foreign_loads;
-  for (BeamIndex index = 0; index < std::ssize(beams_); ++index) {
+  for (BeamIndex index = 0; index < static_cast<BeamIndex>(std::ssize(beams_)); ++index) {
     if (!beams_[index] || !beams_[index]->allocator.has_served_other_region(region)) continue;
     Beam& beam = *beams_[index];
     if (beam.loads_changed && epoch_ >= beam.loads_expiry) {

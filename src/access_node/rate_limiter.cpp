@@ -155,7 +155,7 @@ std::vector<RateLimiter::Link*> RateLimiter::list_demands() {
     copy_bps += copy->get_rate_bps(share.cap_units);
     return false;
   });
-  for (BeamIndex beam = 0; beam < std::ssize(beam_levels_); ++beam)
+  for (BeamIndex beam = 0; beam < static_cast<BeamIndex>(std::ssize(beam_levels_)); ++beam)
     beam_levels_[beam].set_external_load(copy_units[beam], 0);
 
   shares_.clear();

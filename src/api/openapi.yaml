@@ -672,6 +672,10 @@ components:
           description: By default the first pool until it is used up, then the customers
           type: string
           nullable: true
+        terminal_type:
+          description: A name from `terminal_types` of /v1/network; by default that of the population. It never changes
+          type: string
+          nullable: true
 
     TerminalUpdate:
       description: An absent setting stays unchanged. lat_deg and lon_deg come together
@@ -878,6 +882,7 @@ components:
         name: {type: string, nullable: true}
         fleet: {type: string, nullable: true}
         population: {type: string}
+        terminal_type: {type: string, nullable: true, description: Null for the default terminal}
         admission:
           type: string
           enum: [inactive, requesting, refused, admitted, suspended, released, deleted]

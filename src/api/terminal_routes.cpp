@@ -6,6 +6,7 @@
 #include "api/terminal_stream.hpp"
 #include "core/errors.hpp"
 #include "customer/wire_terms.hpp"
+#include "scenario/payload_section.hpp"
 #include "topology/uplink.hpp"
 
 namespace skylease::api {
@@ -19,7 +20,7 @@ constexpr Interval rate_range_bps{0, 4e9};
 constexpr std::int64_t lowest_min_rate_bps = 1000;
 constexpr std::size_t max_batch_size = 1000;
 
-const NullableKeys creation_nulls{.absent = {"population", "name", "fleet"}};
+const NullableKeys creation_nulls{.absent = {"population", "terminal_type", "name", "fleet"}};
 /// As in a response, null is no name or fleet.
 const NullableKeys change_nulls{.empty = {"name", "fleet"}};
 
@@ -138,7 +139,7 @@ KeyList list_setting_keys(KeyList other_keys) {
 }
 
 wire::TerminalChange read_creation(const Deployment& deployment, const TableReader& body) {
-  body.check_keys(list_setting_keys({"outside_host", "population"}));
+  body.check_keys(list_setting_keys({"outside_host", "population", "terminal_type"}));
   body.require_keys({"lat_deg", "lon_deg"});
   const Population& population = find_external_population(deployment.world, body);
   wire::TerminalChange change;
@@ -148,7 +149,7 @@ wire::TerminalChange read_creation(const Deployment& deployment, const TableRead
     interval.set_end_user(candidate.get_end_user());
   };
   if (body.has_key("outside_host")) {
-    body.forbid_keys({"population"}, "cannot be combined with outside_host");
+    body.forbid_keys({"population", "terminal_type"}, "cannot be combined with outside_host");
     const Network& network = deployment.network;
     const auto host =
         *body.read_integer("outside_host", {0, network.get_terminal_host_count() - 1.0});
@@ -162,6 +163,8 @@ wire::TerminalChange read_creation(const Deployment& deployment, const TableRead
     return change;
   }
   add_population(population);
+  change.mutable_creation()->set_terminal_type_number(
+      input::read_terminal_type_number(body, deployment.scenario).value_or(0));
   // By default, the customers follow the first pool.
   const Population& last = deployment.world.get_populations().back();
   if (!body.has_key("population") && &last != &population && last.spec.customer_host_count > 0)

@@ -90,6 +90,10 @@ Json describe_terminal(ClusterView& view, const wire::UserSnapshot& snapshot) {
   const Deployment& deployment = view.get_deployment();
   const std::size_t population_index =
       deployment.world.get_population_index(to_id<UserId>(snapshot.user()));
+  const std::size_t type_number =
+      snapshot.terminal_type_number() > 0
+          ? snapshot.terminal_type_number()
+          : deployment.world.get_user(to_id<UserId>(snapshot.user())).terminal_type_number;
   const wire::TerminalTerms& terms = snapshot.terms();
   const ContractRates rates = customer::to_service_terms(terms).get_rates();
   Json links = Json::array();
@@ -104,6 +108,7 @@ Json describe_terminal(ClusterView& view, const wire::UserSnapshot& snapshot) {
       {"name", encode_optional(snapshot.name())},
       {"fleet", encode_optional(snapshot.fleet())},
       {"population", deployment.scenario.populations[population_index].name},
+      {"terminal_type", encode_optional(deployment.network.get_terminal_type(type_number).name)},
       {"admission", snapshot.state()},
       {"reason", describe_reason(to_index(get_current_reason(view.get_protection(), snapshot)))},
       {"min_rate_bps", rates.min_downlink_bps},

@@ -33,6 +33,7 @@ wire::UserSnapshot describe_row(const wire::Customer& row, Time now) {
   snapshot.set_revision(row.revision());
   snapshot.set_name(row.name());
   snapshot.set_fleet(row.fleet());
+  snapshot.set_terminal_type_number(row.terminal_type_number());
   *snapshot.mutable_position() = row.position();
   const ServiceTerms terms = is_admitted(row)          ? to_service_terms(row.decision().terms())
                              : row.has_desired_terms() ? to_service_terms(row.desired_terms())

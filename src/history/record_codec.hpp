@@ -103,7 +103,8 @@ struct Schema<ExternalRecord> {
   static constexpr BlockType block_type = BlockType::external;
   static auto tie_columns(auto& row) {
     return std::tie(row.epoch, row.user, row.lat_microdeg, row.lon_microdeg, row.terms.min_rate_bps,
-                    row.terms.max_links, row.terms.protection, row.terms.require_protection);
+                    row.terms.max_links, row.terms.protection, row.terms.require_protection,
+                    row.terminal_type_number);
   }
 };
 
@@ -147,6 +148,8 @@ template <>
 inline constexpr std::size_t version_4_column_count<AdmissionRecord> = 13;
 template <>
 inline constexpr std::size_t version_4_column_count<DemandRecord> = 3;
+template <>
+inline constexpr std::size_t version_4_column_count<ExternalRecord> = 8;
 
 template <typename Record>
 std::size_t count_stored_columns(std::uint32_t file_version) {

@@ -150,6 +150,7 @@ Outcome CustomerTable::apply_change(const wire::ChangeOperation& operation, Time
     row.set_name(change.name());
   }
   if (change.has_creation()) ranges_.at(operation.range_first_user()).set_next_user(row.user() + 1);
+  if (change.has_creation()) row.set_terminal_type_number(change.creation().terminal_type_number());
   if (change.has_fleet()) row.set_fleet(change.fleet());
   if (change.has_demand_bps()) row.set_demand_bps(change.demand_bps());
   if (change.has_uplink_demand_bps()) row.set_uplink_demand_bps(change.uplink_demand_bps());

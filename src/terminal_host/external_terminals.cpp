@@ -343,6 +343,7 @@ void ExternalTerminals::record_terminal(const Customer& row) {
   const bool is_new = !world_.has_terminal(user);
   // The channel is constant within an epoch, and an existing terminal has measured this one.
   ExternalRecord record{.epoch = is_new ? epoch : epoch + 1, .user = user};
+  record.terminal_type_number = row.terminal_type_number();
   set_position(record, to_lat_lon(row.position()));
   if (const std::optional<ServiceTerms> terms = get_last_terms(row)) record.terms = *terms;
   world_.get_external_users().add_record(record);

@@ -74,6 +74,13 @@ void WorldRadio::schedule_move(UserId user, Epoch epoch, bool has_moved) {
   terminal_type_numbers_[to_index(user) - first_user_] = world_.get_user(user).terminal_type_number;
   vehicle.move_epoch = epoch;
   vehicle.has_moved = has_moved;
+  update_loss(user);
+}
+
+void WorldRadio::update_loss(UserId user) {
+  if (network_.terminal_types.empty()) return;
+  antennas_[to_index(user) - first_user_].loss_db =
+      world_.get_user(user).get_lasting_loss_db(network_);
 }
 
 void WorldRadio::remove_vehicle(UserId user) {
@@ -96,6 +103,8 @@ void WorldRadio::set_entry_epochs(UserId user, Epoch previous_epoch, Epoch entry
 void WorldRadio::handle_network_change() {
   nearby_nodes_.clear();
   for (Vehicle& vehicle : vehicles_) {
+    // A terminal can have reached this host before the update that adds its type.
+    if (vehicle.is_external && &vehicle != &vehicles_[placeholder_index]) update_loss(vehicle.user);
     if (vehicle.is_moving()) vehicle.expiry_epoch = vehicle.cell_expiry_epoch = Vehicle::expired;
   }
 }

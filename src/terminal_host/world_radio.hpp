@@ -68,6 +68,8 @@ class WorldRadio : public terminal::Radio {
                                         BeamMask beams, Epoch epoch);
   const Antenna& get_antenna(UserId user) const { return antennas_[to_index(user) - first_user_]; }
   float get_uplink_loss_db(UserId user) const;
+  /// An external `user` gets its terminal type after its antenna exists.
+  void update_loss(UserId user);
   Vehicle& get_vehicle(UserId user);
   /// The reference is valid until the next call.
   const std::optional<SatelliteFrame>& get_frame(AccessNodeId satellite, Epoch epoch);

@@ -102,7 +102,8 @@ UserProfile World::get_user(UserId user) const {
     profile.arrival = infinite_time;
     if (const ExternalRecord* const record = external_users_.find_last_record(user)) {
       profile.terms = record->terms;
-      if (is_customer(user)) profile.terminal_type_number = record->terminal_type_number;
+      if (record->terminal_type_number > 0)
+        profile.terminal_type_number = record->terminal_type_number;
       profile.is_moving = external_users_.has_moved(user);
     }
   }

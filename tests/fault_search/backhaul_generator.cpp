@@ -8,12 +8,14 @@ namespace skylease::fault_search {
 namespace {
 
 constexpr std::uint64_t random_stream = 23;
-/// About 50 units.
-constexpr double min_limit_gbps = 0.002;
+/// About 50 units of the default bandwidth.
+constexpr double default_min_limit_gbps = 0.002;
 
 class BackhaulGenerator : ScenarioWriter {
  public:
-  explicit BackhaulGenerator(std::uint64_t seed) : ScenarioWriter(Random(seed, random_stream)) {}
+  BackhaulGenerator(std::uint64_t seed, Bandwidth max_bandwidth)
+      : ScenarioWriter(Random(seed, random_stream)),
+        min_limit_gbps_(default_min_limit_gbps * max_bandwidth.get_scale()) {}
 
   std::string extend_scenario(const std::string& toml) {
     const toml::table scenario = toml::parse(toml);
@@ -25,7 +27,7 @@ class BackhaulGenerator : ScenarioWriter {
     add_to_entries("[[gateways]]\n", [&] {
       if (!random_.draw_bernoulli(limited_share)) return;
       add_line("capacity_gbps = {:.4f}",
-               std::max(gateway_gbps * draw_log_uniform(0.5, 2), min_limit_gbps));
+               std::max(gateway_gbps * draw_log_uniform(0.5, 2), min_limit_gbps_));
     });
     add_to_entries("[[shells]]\n", [&] { add_string("payload", draw_choice({"a", "a", "b"})); });
     std::string sections = std::exchange(text_, {});
@@ -46,7 +48,7 @@ class BackhaulGenerator : ScenarioWriter {
   }
 
   double draw_limit_gbps() {
-    const double low_gbps = std::max(minimum_gbps_ / 2, min_limit_gbps);
+    const double low_gbps = std::max(minimum_gbps_ / 2, min_limit_gbps_);
     return draw_log_uniform(low_gbps, std::max(demand_gbps_, 10 * low_gbps));
   }
 
@@ -54,18 +56,20 @@ class BackhaulGenerator : ScenarioWriter {
     add_line("[[payloads]]\nname = \"{}\"", name);
     add_line("inter_satellite_links = {}", random_.draw_bernoulli(0.6));
     if (random_.draw_bernoulli(0.4) || needs_feeder)
-      add_line("feeder_gbps = {:.4f}", std::max(draw_limit_gbps() / 2, min_limit_gbps));
+      add_line("feeder_gbps = {:.4f}", std::max(draw_limit_gbps() / 2, min_limit_gbps_));
     add_line("");
   }
 
+  double min_limit_gbps_;
   double minimum_gbps_ = 0;
   double demand_gbps_ = 0;
 };
 
 }  // namespace
 
-std::string add_backhaul_limits(const std::string& toml, std::uint64_t seed) {
-  return BackhaulGenerator(seed).extend_scenario(toml);
+std::string add_backhaul_limits(const std::string& toml, std::uint64_t seed,
+                                Bandwidth max_bandwidth) {
+  return BackhaulGenerator(seed, max_bandwidth).extend_scenario(toml);
 }
 
 }  // namespace skylease::fault_search

@@ -1,5 +1,8 @@
 #include "fault_search/payload_generator.hpp"
 
+#include <algorithm>
+#include <array>
+
 #include "core/resources.hpp"
 #include "fault_search/backhaul_generator.hpp"
 #include "fault_search/scenario_writer.hpp"
@@ -14,14 +17,21 @@ class PayloadGenerator : ScenarioWriter {
   explicit PayloadGenerator(std::uint64_t seed) : ScenarioWriter(Random(seed, random_stream)) {}
 
   std::string extend_scenario(const std::string& toml, std::uint64_t seed) {
+    std::array<double, 2> bandwidths_mhz{};
+    for (double& bandwidth_mhz : bandwidths_mhz)
+      bandwidth_mhz =
+          random_.draw_bernoulli(0.8) ? draw_log_uniform(10, 800) : Bandwidth{}.get_mhz();
     if (random_.draw_bernoulli(0.5)) {
-      text_ = add_backhaul_limits(toml, seed);
+      // Cells have the default bandwidth.
+      text_ = add_backhaul_limits(
+          toml, seed, std::max(Bandwidth::from_mhz(std::ranges::max(bandwidths_mhz)), Bandwidth{}));
     } else {
       text_ = toml;
       add_to_entries("[[shells]]\n", [&] { add_string("payload", draw_choice({"a", "b"})); });
       insert_before_shells("[[payloads]]\nname = \"a\"\n\n[[payloads]]\nname = \"b\"\n\n");
     }
-    add_to_entries("[[payloads]]\n", [&] { add_radio_keys(); });
+    std::size_t payload_index = 0;
+    add_to_entries("[[payloads]]\n", [&] { add_radio_keys(bandwidths_mhz.at(payload_index++)); });
     if (random_.draw_bernoulli(0.3)) return text_;
     add_to_entries("[[populations]]\n", [&] {
       if (random_.draw_bernoulli(0.7)) add_string("terminal_type", draw_choice({"s", "t"}));
@@ -38,13 +48,13 @@ class PayloadGenerator : ScenarioWriter {
     text_.insert(text_.find("[[shells]]\n"), sections);
   }
 
-  void add_radio_keys() {
+  void add_radio_keys(double bandwidth_mhz) {
     const int column_count = draw_choice({1, 1, 2, 3, 4, 6, 8, 16});
     const int max_row_count = max_beams_per_node / column_count;
     const int row_count =
         random_.draw_bernoulli(0.3) ? max_row_count : draw_integer(1, max_row_count);
     add_line("beam_columns = {}\nbeam_rows = {}", column_count, row_count);
-    if (random_.draw_bernoulli(0.8)) add_line("bandwidth_mhz = {:.1f}", draw_log_uniform(10, 800));
+    add_line("bandwidth_mhz = {:.1f}", bandwidth_mhz);
     if (random_.draw_bernoulli(0.7)) add_uniform("zenith_snr_db", 10, 30);
   }
 

@@ -123,6 +123,16 @@ TEST(RecordFileTest, VersionFourRowsHaveNoUplink) {
   EXPECT_EQ(demand.uplink_demand_bps, 0);
 }
 
+TEST(RecordFileTest, VersionFourTerminalsHaveTheDefaultType) {
+  RecordFile file{.node = satellite, .contents = std::string("SKYH\4\0\0\0", 8)};
+  append_block(BlockType::external, 1, "\2\4\6\10\12\2\2\2", file.contents);
+  ExternalRecord terminal;
+  HistoryReader(file).visit_rows<ExternalRecord>(
+      [&](const ExternalRecord& row) { terminal = row; });
+  EXPECT_EQ(terminal.terms.min_rate_bps, 5);
+  EXPECT_EQ(terminal.terminal_type_number, 0);
+}
+
 TEST(RunSummaryTest, SurvivesSerializationAndMergesWithoutDuplicateFaults) {
   const FaultRecord cut = {1s,        infinite_time, "cut",  "controller:0.1",
                            satellite, RegionId{2},   {host}, false};

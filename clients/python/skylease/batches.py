@@ -42,6 +42,7 @@ class NewTerminal(Settings, total=False):
 
     outside_host: int
     population: str
+    terminal_type: str
 
 
 class TerminalUpdate(Settings, total=False):

@@ -181,10 +181,16 @@ class Client:
         *,
         name: str | None = None,
         fleet: str | None = None,
+        terminal_type: str | None = None,
     ) -> Terminal:
-        """By default, `population` is the first pool until it is used up, then the customers."""
+        """By default, `population` is the first pool until it is used up, then the customers.
+
+        `terminal_type` names an entry of the scenario, and is by default that of the population.
+        """
         position: Json = {"lat_deg": lat_deg, "lon_deg": lon_deg}
         body = {**position, "population": population, "name": name, "fleet": fleet}
+        if terminal_type is not None:
+            body["terminal_type"] = terminal_type
         return self.get_terminal(self.transport.send_request("POST", "/v1/terminals", body)["user"])
 
     def delete_terminal(self, user: int) -> TerminalState:

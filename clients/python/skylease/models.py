@@ -89,6 +89,7 @@ class TerminalState:
     max_uplink_bps: int = 0
     uplink_demand_bps: int = 0
     uplink_rate_bps: int = 0
+    terminal_type: str | None = None
 
     @property
     def awaits_answer(self) -> bool:

@@ -138,7 +138,7 @@ bool Interference::is_jammed(const Reception& reception, Epoch epoch) {
   for (const Emitter& emitter : sky) {
     const double chord = get_length(emitter.direction - own->direction);
     const double gain = get_max_receive_gain(chord, chord, type.diameter_wavelengths);
-    for (BeamIndex beam = 0; beam < std::ssize(emitter.beams); ++beam) {
+    for (BeamIndex beam = 0; beam < static_cast<BeamIndex>(std::ssize(emitter.beams)); ++beam) {
       const double power = gain * couplings[emitter.beams[beam].colour] * emitter.beams[beam].power;
       if (power == 0 || (&emitter == own && beam == grant.beam)) continue;
       interferers.emplace_back(power, emitter.satellite, beam);

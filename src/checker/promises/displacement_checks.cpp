@@ -372,7 +372,8 @@ class DisplacementCheck {
     EpochVector<std::int64_t> rates_bps = backhaul_.compute_gateway_rates(node, epochs);
     for (std::int64_t& rate_bps : rates_bps)
       rate_bps = std::min(rate_bps, backhaul_.get_feeder_bps(node));
-    for (BeamIndex index = 0; index < context_.network.get_beam_count(node); ++index) {
+    for (BeamIndex index = 0; index < static_cast<BeamIndex>(context_.network.get_beam_count(node));
+         ++index) {
       for (const HeldUnits& row : load_held_units({node, index}, start)) {
         if (has_precedence(row, displacement.rank, nullptr))
           rates_bps.add_value(row.epochs, -row.get_rate_bps());

@@ -226,7 +226,8 @@ class ShortfallCheck {
   void limit_offers(const Wait& wait, AccessNodeId node, EpochVector<Offer>& offers) {
     const EpochSpan epochs = offers.get_epochs();
     EpochVector<std::int64_t> needed_bps(epochs);
-    for (BeamIndex index = 0; index < context_.network.get_beam_count(node); ++index) {
+    for (BeamIndex index = 0; index < static_cast<BeamIndex>(context_.network.get_beam_count(node));
+         ++index) {
       visit_lower_ranks(wait, {node, index}, epochs,
                         [&](const NeededUnits& row, EpochSpan overlap) {
                           needed_bps.add_value(overlap, -row.get_rate_bps());

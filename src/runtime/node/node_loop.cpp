@@ -333,7 +333,7 @@ void NodeLoop::handle_query(Node& node, const wire::NodeQuery& query, std::uint6
 wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query) const {
   wire::NodeAnswer answer;
   if (auto* const inspector = dynamic_cast<BeamInspector*>(&node)) {
-    for (BeamIndex beam = 0; beam < inspector->get_beam_count(); ++beam) {
+    for (BeamIndex beam = 0; beam < static_cast<BeamIndex>(inspector->get_beam_count()); ++beam) {
       answer.add_occupied_units(inspector->get_occupied_unit_count(beam));
     }
     if (query.load()) {
