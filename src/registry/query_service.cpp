@@ -92,7 +92,7 @@ void QueryService::commit_changes(const rpc::Ticket& ticket, const wire::Termina
 QueryService::OperationOrError QueryService::prepare_change(const wire::TerminalChange& change) {
   wire::ChangeOperation operation;
   *operation.mutable_change() = change;
-  if (change.has_creation()) operation.mutable_change()->mutable_creation()->Clear();
+  if (change.has_creation()) operation.mutable_change()->mutable_creation()->clear_populations();
   // The table gives a repeated change its first outcome, whatever would prevent it now.
   if (environment_.table.contains_key(change.idempotency_key())) {
     operation.mutable_change()->Clear();

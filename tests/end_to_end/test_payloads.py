@@ -24,7 +24,8 @@ def admit_terminal(client, terminal_type):
 
 def test_terminals_keep_their_types_under_a_payload(program, run_skylease, tmp_path):
     scenario = write_scenario(tmp_path, RADIO)
-    scenario.write_text(scenario.read_text().replace('"ring.csv"', '"ring.csv", payload = "strips"'))
+    text = scenario.read_text()
+    scenario.write_text(text.replace('"ring.csv"', '"ring.csv", payload = "strips"'))
     update = tmp_path / "update.toml"
     with Cluster(program, tmp_path / "state", scenario) as cluster:
         cluster.start_cluster()
