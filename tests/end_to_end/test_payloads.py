@@ -23,7 +23,7 @@ def admit_terminal(client, terminal_type):
 
 
 def test_terminals_keep_their_types_under_a_payload(program, run_skylease, tmp_path):
-    scenario = write_scenario(tmp_path, RADIO)
+    scenario = write_scenario(tmp_path, RADIO, suffix="terminal_type = 'dish'\n")
     text = scenario.read_text()
     scenario.write_text(text.replace('"ring.csv"', '"ring.csv", payload = "strips"'))
     update = tmp_path / "update.toml"
@@ -41,11 +41,13 @@ def test_terminals_keep_their_types_under_a_payload(program, run_skylease, tmp_p
             client.transport.send_request("GET", "/v1/network")["terminal_types"]) == 3)
         states = {name: admit_terminal(client, name) for name in ("flat", "dish", "horn", None)}
         assert all(state.terminal_type == name for name, state in states.items())
+        assert client.get_terminal(0).get_state().terminal_type == "dish"
         node = states["dish"].links[0].access_node
         beam = client.transport.send_request("GET", f"/v1/access-nodes/{node}/beams/39")
         assert len(beam["occupied_units"]) == 40
 
         cluster.run_command("down")
+        scenario.write_text(scenario.read_text() + "# It lacks the applied type.\n")
         cluster.start_cluster()
         cluster.wait_until_healthy(USER_COUNT + len(states))
         client = cluster.connect_client()
