@@ -71,7 +71,6 @@ void WorldRadio::schedule_move(UserId user, Epoch epoch, bool has_moved) {
   }
   Vehicle& vehicle = vehicles_[get_antenna(user).vehicle_index];
   vehicle = tracker_.make_vehicle(user);
-  terminal_type_numbers_[to_index(user) - first_user_] = world_.get_user(user).terminal_type_number;
   vehicle.move_epoch = epoch;
   vehicle.has_moved = has_moved;
   update_loss(user);
@@ -79,8 +78,9 @@ void WorldRadio::schedule_move(UserId user, Epoch epoch, bool has_moved) {
 
 void WorldRadio::update_loss(UserId user) {
   if (network_.terminal_types.empty()) return;
-  antennas_[to_index(user) - first_user_].loss_db =
-      world_.get_user(user).get_lasting_loss_db(network_);
+  const UserProfile profile = world_.get_user(user);
+  antennas_[to_index(user) - first_user_].loss_db = profile.get_lasting_loss_db(network_);
+  terminal_type_numbers_[to_index(user) - first_user_] = profile.terminal_type_number;
 }
 
 void WorldRadio::remove_vehicle(UserId user) {

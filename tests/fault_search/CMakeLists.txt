@@ -34,6 +34,8 @@ add_test(NAME fault_search.quick_seeds.backhaul.12
   COMMAND fault_search --class backhaul --seed 12 --count 3 --jobs 1)
 add_test(NAME fault_search.quick_seeds.uplink
   COMMAND fault_search --class uplink --seed 1 --count 40 --jobs 1)
+add_test(NAME fault_search.quick_seeds.payloads
+  COMMAND fault_search --class payloads --seed 1 --count 20 --jobs 1)
 # These once missed the shortened limits only.
 add_replay_tests(near_misses/*.toml --limit-percent 85)
 # Sanitizers make a run about ten times slower.
