@@ -40,3 +40,21 @@ The cost model charged 90 ns for each of a survey's 11,000 links, where a survey
 - The limit for a verdict is two round trips, about 0.25 s here. The first 3 s exceed that by up to 2.6 s, and a failover at the peak by 5 to 6.5 s. Terminals get `commit_timeout` meanwhile, and their requests stay queued.
   Half of that time is serial: reservations write all 33 ledgers on one thread. A follower with a warm forecast would remove the failover's share, for four times the CPU time. Neither was built.
 - 40 areas that fill at once under 1,200 satellites still time out. Their scans take 48 core-seconds in 12 s, and the profile is flat geometry: penalties 25%, orbits 18%, links 11%. More cores are the only remedy found.
+
+## On overloaded machines
+
+[With 20 million users on 200 cores](where-the-time-goes.md), the registry ended in terms 29 and 53, and admitted few minimums. Its replicas had no log of elections. They got 0.1 to 0.25 cores, up to 385 of their timers were
+over 20 ms late, and forwarders dropped a tenth of the packets. The likely chain, which was not reproduced: a gap of 290 ms starts an election and a rebuild, and one of 450 ms ends a session, after which the region states its whole ledger again.
+
+Both timeouts now grow by up to 1 s with the size of the network, which a real failover also pays. The launcher gives the replicas the weight of 29 nodes and all CPUs. Replicas lengthen the retry delay of `commit_timeout`
+in a lasting overload, in which 43 million repeats had added load. None of the three has been measured at that size yet. The figures above precede the longer timeouts.
+
+## A cut between the two leaders
+
+| Option | Verdict |
+|---|---|
+| The region hands over to a follower that reaches the registry | Rejected: every follower would need a session, and a cut between two machines would move 20 leaders |
+| A follower of the registry proxies calls | Rejected: the registry's calls to the region would need a second proxy |
+| **A follower of the registry forwards copies of datagrams** | Built. It serves the calls of both sides. A region starts it only after 1 s in which some replicas reject its probes and others are silent, so an election or a dead registry adds nothing |
+
+API agents and terminal hosts take no detour. `check` still excuses `commit_timeout` during such a cut.

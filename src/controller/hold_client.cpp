@@ -24,9 +24,13 @@ bool has_room(const PackedValues& rows) {
 
 HoldClient::HoldClient(const Environment& environment, const scheduler::Planner& planner,
                        rpc::Endpoint& endpoint)
-    : environment_(environment), planner_(planner), registry_(endpoint, [&environment] {
-        return customer::list_registry_members(environment.network);
-      }) {}
+    : environment_(environment),
+      planner_(planner),
+      registry_(
+          endpoint, [&environment] { return customer::list_registry_members(environment.network); },
+          /*uses_detours=*/true,
+          rpc::default_silence_timeout +
+              customer::get_registry_timeout_extension(environment.network)) {}
 
 // Without the fields that the registry does not use, an admission usually equals its hold.
 LedgerEntry HoldClient::make_charge(LedgerEntry entry) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/environment.hpp"
+#include "controller/timeout_backoff.hpp"
 #include "core/random.hpp"
 #include "protocol/epoch_clock.hpp"
 
@@ -9,7 +10,7 @@ namespace skylease::controller {
 class Leadership;
 
 /// Answers overdue requests on arrival, in every Raft role. It needs no quorum, disk or queue, and
-/// changes no state. See docs/admission.md.
+/// changes no admission. See docs/admission.md.
 class OverdueResponder {
  public:
   OverdueResponder(Environment& environment, const EpochClock& clock)
@@ -25,6 +26,7 @@ class OverdueResponder {
   Environment& environment_;
   const EpochClock& clock_;
   Random random_;
+  TimeoutBackoff backoff_;
 };
 
 }  // namespace skylease::controller

@@ -132,7 +132,8 @@ Time Election::get_vote_time() const {
       !member_.voting && pre_vote_ &&
       std::cmp_greater_equal(std::ranges::count_if(pre_vote_->grants, is_voter),
                              get_majority_count(member_.options.member_count));
-  return deadline_ + candidacy_delay_ + (yields_to_voters ? non_voting_candidacy_delay : 0ms);
+  return deadline_ + candidacy_delay_ + member_.options.timeout_extension +
+         (yields_to_voters ? non_voting_candidacy_delay : 0ms);
 }
 
 bool Election::is_won() const { return vote_ && has_quorum(vote_->grants, pre_vote_grants_); }

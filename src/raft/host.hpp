@@ -51,6 +51,8 @@ struct Options {
   /// Nothing depends on the group's log yet, so a missing file counts as an old one. This creates a
   /// group without a first start, once all members run.
   bool is_group_unused = false;
+  /// Added to the silence after which a follower campaigns, and a leader steps down.
+  Duration timeout_extension{};
 };
 
 }  // namespace skylease::raft

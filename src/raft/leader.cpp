@@ -27,7 +27,8 @@ bool Leader::has_quorum_contact(Time now) const {
   Tally tally(member_.get_membership());
   tally.add_member(member_.options.member_index, member_.get_status());
   for (const Peer& peer : peers_) {
-    if (peer.is_responsive(now)) tally.add_member(peer.member_index, peer.status);
+    if (peer.is_responsive(now - member_.options.timeout_extension))
+      tally.add_member(peer.member_index, peer.status);
   }
   return tally.has_quorum();
 }

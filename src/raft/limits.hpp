@@ -41,6 +41,7 @@ inline constexpr Duration slow_majority_probe_interval = 30s;
 inline constexpr Duration batch_interval = 4ms;
 /// Datagrams per follower and `batch_interval`.
 inline constexpr std::size_t burst_datagram_count = 128;
+inline constexpr std::size_t max_merged_burst_count = 4;
 /// A datagram counts as lost once another that was sent this much later has arrived.
 inline constexpr Duration reorder_tolerance = 70ms;
 /// Entries or snapshot chunks that can be in flight to one follower.

@@ -31,11 +31,17 @@ void ReplicationStream::handle_acknowledgement(const wire::Acknowledgement& ackn
 
 Time ReplicationStream::get_next_timer() const {
   if (!find_next_item()) return infinite_time;
-  return burst_sent_count_ < burst_datagram_count ? burst_start_ : burst_start_ + batch_interval;
+  return burst_sent_count_ < burst_size_ ? burst_start_ : burst_start_ + batch_interval;
 }
 
 wire::Append ReplicationStream::take_append(Time now) {
   if (now >= burst_start_ + batch_interval) {
+    // A busy host calls late, and must not lose the bursts that a backlog has missed meanwhile.
+    const bool had_backlog = burst_sent_count_ == burst_size_;
+    burst_size_ = burst_datagram_count *
+                  (had_backlog ? std::min<std::size_t>((now - burst_start_) / batch_interval,
+                                                       max_merged_burst_count)
+                               : 1);
     burst_start_ = now;
     burst_sent_count_ = 0;
   }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "raft/limits.hpp"
 #include "raft/log.hpp"
 #include "raft/window.hpp"
 
@@ -42,6 +43,7 @@ class ReplicationStream {
   SendWindow entries_;
   std::optional<OutgoingSnapshot> outgoing_;
   Time burst_start_;
+  std::size_t burst_size_ = burst_datagram_count;
   std::size_t burst_sent_count_ = 0;
 };
 

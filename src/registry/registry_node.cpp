@@ -1,8 +1,11 @@
 #include "registry/registry_node.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <ranges>
+
+#include "customer/registry_members.hpp"
 
 namespace skylease::registry {
 namespace {
@@ -25,7 +28,8 @@ RegistryNode::RegistryNode(const Network& network, NodeOptions options, NodeCont
                 .random_seed = context.draw_random(),
                 .snapshot_threshold_bytes =
                     static_cast<std::size_t>(options.tunables.snapshot_threshold_kib) << 10,
-                .is_group_unused = options.is_group_unused},
+                .is_group_unused = options.is_group_unused,
+                .timeout_extension = customer::get_registry_timeout_extension(network)},
                std::exchange(options.disk, {}), *this, context.get_time()),
       endpoint_(context, options.address, std::bind_front(&RegistryNode::handle_call, this)),
       environment_{network_,      context_,         replica_,
@@ -38,6 +42,10 @@ CustomerTable RegistryNode::make_table() {
 }
 
 void RegistryNode::handle_message(const Envelope& envelope, std::string_view payload) {
+  if (rpc::is_relayed(payload)) {
+    malformed_message_count_ += !handle_relayed_message(envelope.source, payload);
+    return finish_event();
+  }
   const bool is_valid =
       envelope.source.role == Role::registry
           ? envelope.source.index < network_.get_registry_layout().replicas.size() &&
@@ -45,6 +53,22 @@ void RegistryNode::handle_message(const Envelope& envelope, std::string_view pay
           : endpoint_.handle_message(envelope.source, payload);
   malformed_message_count_ += !is_valid;
   finish_event();
+}
+
+bool RegistryNode::handle_relayed_message(NodeAddress source, std::string_view payload) {
+  std::optional<wire::RelayedRpcDatagram> datagram = rpc::parse_relayed(payload);
+  if (!datagram) return false;
+  const NodeAddress peer = rpc::get_peer(*datagram);
+  const bool joins_region_and_registry =
+      peer.role == (source.role == Role::registry ? Role::controller : Role::registry);
+  if (!is_replica(source.role) || !joins_region_and_registry || peer == address_) return false;
+  // This node can lack a replica that was just added.
+  if (!network_.contains_node(peer) ||
+      network_.get_controller(*network_.find_placement(peer)).is_removed)
+    return true;
+  if (datagram->is_second_hop()) return endpoint_.handle_message(source, payload);
+  rpc::forward_datagram(context_, address_, source, std::move(*datagram));
+  return true;
 }
 
 void RegistryNode::handle_call(const rpc::Ticket& ticket, const std::string& request) {
@@ -123,14 +147,19 @@ void RegistryNode::force_recovery(Term min_term, bool is_voting,
 void RegistryNode::end_outdated_leadership() {
   if (!leadership_ || (replica_.is_ready() && leadership_->get_term() == replica_.get_term()))
     return;
+  spdlog::info("the registry's term {} has ended: {}; input delay {} ms", leadership_->get_term(),
+               replica_.describe_status(), context_.get_input_delay() / 1ms);
   leadership_.reset();
   endpoint_.reject_unanswered_calls();
 }
 
 void RegistryNode::finish_event() {
   end_outdated_leadership();
-  if (!leadership_ && replica_.is_ready())
+  if (!leadership_ && replica_.is_ready()) {
+    spdlog::info("leading the registry in term {} with {} charges", replica_.get_term(),
+                 charges_.size());
     leadership_ = std::make_unique<Leadership>(environment_, is_first_start_);
+  }
   if (leadership_) leadership_->finish_event();
 }
 

@@ -51,6 +51,8 @@ class RegistryNode final : public Node, private raft::Host {
   void add_unacknowledged_changes(UserId user, std::uint64_t first_revision,
                                   std::uint64_t last_revision);
   void handle_row(const wire::Customer& row);
+  /// Returns false if `payload` is malformed.
+  bool handle_relayed_message(NodeAddress source, std::string_view payload);
   void handle_call(const rpc::Ticket& ticket, const std::string& request);
   void end_outdated_leadership();
   void finish_event();

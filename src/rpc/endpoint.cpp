@@ -24,7 +24,7 @@ Datagram make_header(Datagram::Kind kind, std::uint64_t call_id) {
 }  // namespace
 
 Endpoint::Endpoint(NodeContext& context, NodeAddress address, RequestHandler request_handler)
-    : context_(context), address_(address), request_handler_(std::move(request_handler)) {}
+    : context_(context), router_(context, address), request_handler_(std::move(request_handler)) {}
 
 std::uint64_t Endpoint::start_call(NodeAddress callee, std::string request, ReplyHandler handler,
                                    Duration silence_timeout, Execution execution) {
@@ -43,7 +43,7 @@ void Endpoint::send_status(NodeAddress peer, std::uint64_t call_id, Datagram::Ki
                            const FragmentIndexes& missing_indexes) {
   Datagram datagram = make_header(kind, call_id);
   *datagram.mutable_missing_indexes() = missing_indexes;
-  context_.send_message({address_, peer}, datagram.SerializeAsString());
+  router_.send_datagram(peer, datagram.SerializeAsString());
 }
 
 void Endpoint::transmit_request(std::uint64_t call_id, OutgoingCall& call,
@@ -51,7 +51,7 @@ void Endpoint::transmit_request(std::uint64_t call_id, OutgoingCall& call,
   call.last_transmission = get_time();
   Datagram header = make_header(Datagram::REQUEST, call_id);
   if (call.preceding_execution_id) header.set_preceding_execution_id(*call.preceding_execution_id);
-  send_fragments(context_, {address_, call.callee}, std::move(header), call.request, indexes);
+  send_fragments(router_, call.callee, std::move(header), call.request, indexes);
 }
 
 void Endpoint::transmit_reply(const Ticket& ticket, IncomingCall& call,
@@ -59,7 +59,7 @@ void Endpoint::transmit_reply(const Ticket& ticket, IncomingCall& call,
   Datagram header = make_header(Datagram::REPLY, ticket.call_id);
   header.set_execution_id(call.execution_id);
   call.reply_time = get_time();
-  send_fragments(context_, {address_, ticket.caller}, std::move(header), call.reply, indexes);
+  send_fragments(router_, ticket.caller, std::move(header), call.reply, indexes);
 }
 
 void Endpoint::send_reply(const Ticket& ticket, std::string reply) {
@@ -84,6 +84,17 @@ void Endpoint::reject_unanswered_calls() {
 }
 
 bool Endpoint::handle_message(NodeAddress source, std::string_view payload) {
+  if (!is_relayed(payload)) {
+    router_.handle_direct_datagram(source);
+    return handle_datagram(source, payload);
+  }
+  const std::optional<wire::RelayedRpcDatagram> relayed = parse_relayed(payload);
+  if (!relayed || !relayed->is_second_hop() || source.role != Role::registry) return false;
+  router_.handle_relayed_datagram(source, *relayed);
+  return handle_datagram(get_peer(*relayed), relayed->payload());
+}
+
+bool Endpoint::handle_datagram(NodeAddress source, std::string_view payload) {
   Datagram datagram;
   if (!datagram.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) return false;
   const Ticket ticket{source, datagram.call_id()};

@@ -51,6 +51,8 @@ class Endpoint {
   void send_reply(const Ticket& ticket, std::string reply);
   void reject_call(const Ticket& ticket);
   void reject_unanswered_calls();
+  /// See `Router`.
+  void start_detour(NodeAddress peer, NodeAddress relay) { router_.start_detour(peer, relay); }
 
   /// Returns false if `payload` is malformed.
   bool handle_message(NodeAddress source, std::string_view payload);
@@ -88,6 +90,7 @@ class Endpoint {
                         const FragmentIndexes& indexes = {});
   void transmit_reply(const Ticket& ticket, IncomingCall& call,
                       const FragmentIndexes& indexes = {});
+  bool handle_datagram(NodeAddress source, std::string_view payload);
   bool handle_request_fragment(const Ticket& ticket, const wire::RpcDatagram& datagram);
   /// False if the call is certain to have had no execution since `preceding_execution_id`.
   bool may_have_executed(NodeAddress caller, std::uint64_t preceding_execution_id) const;
@@ -98,7 +101,7 @@ class Endpoint {
   void finish_call(std::uint64_t call_id, const std::optional<std::string>& reply);
 
   NodeContext& context_;
-  NodeAddress address_;
+  Router router_;
   RequestHandler request_handler_;
   std::map<std::uint64_t, OutgoingCall> outgoing_calls_;
   std::map<Ticket, IncomingCall> incoming_calls_;

@@ -16,7 +16,7 @@ std::uint32_t count_fragments(std::string_view message) {
   return std::max<std::size_t>((message.size() + fragment_bytes - 1) / fragment_bytes, 1);
 }
 
-void send_fragments(NodeContext& context, const Envelope& envelope, wire::RpcDatagram header,
+void send_fragments(Router& router, NodeAddress peer, wire::RpcDatagram header,
                     std::string_view message, const FragmentIndexes& indexes) {
   SKYLEASE_ASSERT(message.size() <= max_message_bytes);
   header.set_fragment_count(count_fragments(message));
@@ -24,7 +24,7 @@ void send_fragments(NodeContext& context, const Envelope& envelope, wire::RpcDat
     if (index >= header.fragment_count()) return;
     header.set_fragment_index(index);
     header.mutable_data()->assign(message.substr(index * fragment_bytes, fragment_bytes));
-    context.send_message(envelope, header.SerializeAsString());
+    router.send_datagram(peer, header.SerializeAsString());
   };
   for (const std::uint32_t index : indexes) send_fragment(index);
   if (!indexes.empty()) return;

@@ -4,11 +4,11 @@
 #include <string>
 #include <string_view>
 
-#include "core/node.hpp"
-#include "rpc/rpc.pb.h"
+#include "rpc/router.hpp"
 
 namespace skylease::rpc {
 
+/// The remainder has the headers of an `RpcDatagram` and a `RelayedRpcDatagram`.
 inline constexpr std::size_t fragment_bytes = max_payload_bytes - 48;
 inline constexpr std::uint32_t max_fragment_count = 1024;
 inline constexpr std::size_t max_message_bytes = fragment_bytes * max_fragment_count;
@@ -19,7 +19,7 @@ std::uint32_t count_fragments(std::string_view message);
 
 /// Sends the fragments of `message` with `indexes`, or all if there are none. `header` has the kind
 /// and the identifiers.
-void send_fragments(NodeContext& context, const Envelope& envelope, wire::RpcDatagram header,
+void send_fragments(Router& router, NodeAddress peer, wire::RpcDatagram header,
                     std::string_view message, const FragmentIndexes& indexes = {});
 
 /// Joins the fragments of one message.

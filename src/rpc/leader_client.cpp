@@ -12,6 +12,8 @@ constexpr Duration max_search_interval = 400ms;
 constexpr int outage_to_interval_ratio = 25;
 /// An idle leader is probed too, so that the next call rarely goes to a dead one.
 constexpr Duration keepalive_interval = 400ms;
+/// Exceeds an election, after which a member would have answered.
+constexpr Duration min_detour_outage = 1s;
 
 }  // namespace
 
@@ -31,10 +33,12 @@ void LeaderClient::start_call(std::string request, Endpoint::ReplyHandler handle
 void LeaderClient::call_member(NodeAddress member, std::string request,
                                Endpoint::ReplyHandler handler, Execution execution) {
   const auto call_id = std::make_shared<std::uint64_t>();
-  const auto handle_reply = [this, call_id, member, handler = std::move(handler)](
-                                const std::optional<std::string>& reply) {
+  const auto handle_reply = [this, call_id, member, start = endpoint_.get_time(),
+                             handler =
+                                 std::move(handler)](const std::optional<std::string>& reply) {
     call_ids_.erase(*call_id);
     const Time now = endpoint_.get_time();
+    if (!reply && now < start + silence_timeout_) rejection_times_[member] = now;
     if (reply) {
       leader_ = member;
       next_probe_time_ = now + keepalive_interval;
@@ -44,9 +48,24 @@ void LeaderClient::call_member(NodeAddress member, std::string request,
     }
     if (handler) handler(reply);
   };
-  *call_id = endpoint_.start_call(member, std::move(request), handle_reply, default_silence_timeout,
-                                  execution);
+  *call_id =
+      endpoint_.start_call(member, std::move(request), handle_reply, silence_timeout_, execution);
   call_ids_.insert(*call_id);
+}
+
+void LeaderClient::start_detours() {
+  std::vector<NodeAddress> relays;
+  std::vector<NodeAddress> silent_members;
+  for (const NodeAddress member : list_members_()) {
+    const auto found = rejection_times_.find(member);
+    const bool is_reachable =
+        found != rejection_times_.end() && endpoint_.get_time() < found->second + min_detour_outage;
+    (is_reachable ? relays : silent_members).push_back(member);
+  }
+  if (relays.empty()) return;
+  ++detour_count_;
+  for (const NodeAddress member : silent_members)
+    endpoint_.start_detour(member, relays[detour_count_ % relays.size()]);
 }
 
 void LeaderClient::handle_timer() {
@@ -55,6 +74,7 @@ void LeaderClient::handle_timer() {
   next_probe_time_ = now + (leader_ ? keepalive_interval
                                     : std::clamp(get_outage_duration() / outage_to_interval_ratio,
                                                  min_search_interval, max_search_interval));
+  if (uses_detours_ && get_outage_duration() >= min_detour_outage) start_detours();
   for (const NodeAddress member : leader_ ? std::vector{*leader_} : list_members_())
     call_member(member, {}, {}, Execution::repeatable);
 }

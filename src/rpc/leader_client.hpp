@@ -13,8 +13,13 @@ class LeaderClient {
  public:
   using MemberLister = std::function<std::vector<NodeAddress>()>;
 
-  LeaderClient(Endpoint& endpoint, MemberLister list_members)
-      : endpoint_(endpoint), list_members_(std::move(list_members)) {}
+  /// With `uses_detours`, a search that lasts also tries the silent members through the others.
+  LeaderClient(Endpoint& endpoint, MemberLister list_members, bool uses_detours = false,
+               Duration silence_timeout = default_silence_timeout)
+      : endpoint_(endpoint),
+        list_members_(std::move(list_members)),
+        uses_detours_(uses_detours),
+        silence_timeout_(silence_timeout) {}
   LeaderClient(const LeaderClient&) = delete;
   LeaderClient& operator=(const LeaderClient&) = delete;
   ~LeaderClient();
@@ -31,9 +36,14 @@ class LeaderClient {
  private:
   void call_member(NodeAddress member, std::string request, Endpoint::ReplyHandler handler,
                    Execution execution);
+  void start_detours();
 
   Endpoint& endpoint_;
   MemberLister list_members_;
+  bool uses_detours_;
+  Duration silence_timeout_;
+  std::map<NodeAddress, Time> rejection_times_;
+  std::size_t detour_count_ = 0;
   std::optional<NodeAddress> leader_;
   std::set<std::uint64_t> call_ids_;
   Time outage_start_ = endpoint_.get_time();

@@ -62,6 +62,20 @@ std::string format_percentiles(const std::vector<Duration>& sorted) {
 
 class FailoverTest : public testing::TestWithParam<FailoverCase> {};
 
+TEST(TimeoutExtensionTest, LeaderOutlastsAShortPartitionAndIsReplacedAfterAKill) {
+  TestGroup group({.timeout_extension = 1s});
+  ASSERT_TRUE(group.commit_entries(1));
+  group.run_for(1s);
+  group.set_filter(connect_members({1, 2, 3, 4}));
+  group.run_for(900ms);
+  group.set_filter({});
+  ASSERT_TRUE(group.commit_entries(1));
+  EXPECT_EQ(group.get_election_count(), 0);
+
+  group.get_member(0).kill_process();
+  EXPECT_TRUE(group.run_until([&] { return group.find_leader().has_value(); }, 2200ms));
+}
+
 TEST_P(FailoverTest, ElectsLeaderWithin800Milliseconds) {
   const std::uint64_t trial_count = read_environment_number("SKYLEASE_RAFT_SEED_COUNT", 500);
   FailoverTimes times;

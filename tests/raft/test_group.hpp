@@ -31,7 +31,8 @@ struct GroupOptions {
   Duration max_delay = 80ms;
   /// Draws nine tenths of the delay's range once per pair of members, and not per datagram.
   bool delay_per_pair = false;
-  bool is_group_unused = false;  ///< See `Options`.
+  bool is_group_unused = false;  ///< See `Options`, like the next.
+  Duration timeout_extension{};
 };
 
 struct Datagram {

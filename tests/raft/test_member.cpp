@@ -151,9 +151,10 @@ void TestMember::start_process(bool first_start) {
   const GroupOptions& options = group_.get_options();
   process_.seed = group_.get_random().draw_bits();
   process_.clock_offset = from_seconds(group_.get_random().draw_uniform(-1000, 1000));
-  replica_.emplace(Options{index_, options.member_count, first_start, process_.seed,
-                           options.snapshot_threshold_bytes, options.is_group_unused},
-                   disk, static_cast<Host&>(*this), read_clock());
+  replica_.emplace(
+      Options{index_, options.member_count, first_start, process_.seed,
+              options.snapshot_threshold_bytes, options.is_group_unused, options.timeout_extension},
+      disk, static_cast<Host&>(*this), read_clock());
   finish_event();
 }
 

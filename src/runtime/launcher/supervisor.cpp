@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "core/errors.hpp"
+#include "customer/registry_members.hpp"
 #include "deployment/nodes.hpp"
 #include "runtime/directories/replica_locks.hpp"
 #include "runtime/launcher/control_channel.hpp"
@@ -147,12 +148,20 @@ void Supervisor::fork_process(Process& process) try {
   if (node.role == Role::controller || node.role == Role::terminal_host) {
     variables.emplace_back("GLIBC_TUNABLES=glibc.malloc.hugetlb=1");
   }
+  // It frees hundreds of small messages at once. By default, glibc caches only 7 of each size.
+  if (node.role == Role::registry)
+    variables.emplace_back("GLIBC_TUNABLES=glibc.malloc.tcache_count=4096");
   const pid_t pid = spawn_child(programs_.get_program(node.role), std::move(process.arguments),
                                 descriptors, std::move(variables));
   process.pid = pid;
   process.node_socket = {};
   nodes_by_pid_[pid] = node;
-  if (const auto cpus = cpu_placement_.find(node); cpus != cpu_placement_.end()) {
+  // All minimums of a large network wait for this process, which needs several CPUs in a burst.
+  if (node.role == Role::registry && customer::get_registry_timeout_extension(network_) > 0ms) {
+    constexpr int registry_niceness = -15;
+    // Fails without the privilege.
+    ::setpriority(PRIO_PROCESS, pid, registry_niceness);
+  } else if (const auto cpus = cpu_placement_.find(node); cpus != cpu_placement_.end()) {
     // If this fails, the node still runs, on all allowed CPUs.
     ::sched_setaffinity(pid, sizeof cpus->second, &cpus->second);
   }
