@@ -31,8 +31,18 @@ Three alternating runs of 8 s on 32 idle cores. etcd 3.4 ran twice, through its 
 | The same, 10,000 connections | 18,580 to 18,890 | 491 to 492 | 635 to 671 |
 | etcd, 5,500 connections | 19,350 to 20,060 | 298 to 305 | 380 to 393 |
 
-The rate is bound by latency, not by CPU, and **the p99 misses 500 ms**. The 180 ms over etcd fit the wait for the hosts' acknowledgements: a row waits for its host's next poll, travels, and is
-acknowledged by the poll after that. Not built: a host could keep several polls open, so that rows leave at once, which should save about 100 ms.
+The rate is bound by latency, not by CPU, and the p99 missed 500 ms. The 180 ms over etcd fit the wait for the hosts' acknowledgements: a row waits for its host's next poll, travels, and is
+acknowledged by the poll after that. 
+The leader now pushes rows while a host's poll is in flight, and the host's reply acknowledges them. Polls still carry the lease, so the lease protocol is unchanged. Several open polls were rejected:
+an older complete page could renew a lease after an incomplete one. Single runs of 6 s on 6 cores of a loaded machine:
+
+| | Writes per second | p50, ms | p99, ms |
+|---|---|---|---|
+| At most 64 rows per push, 5,000 connections | 9,720 | 463 | 675 |
+| At most 500, 500 connections | 1,450 | 330 | 406 |
+| At most 500, 4,500 connections | 10,890 | 380 | 486 |
+
+The first limit disabled the pushes, because a closed loop commits in clumps. The limit is six hops of 50 ms.
 
 ## Reads
 
@@ -43,13 +53,24 @@ A read became slow because it travels as datagrams, from the agent to the host a
 | The API first asks a host of its own machine directly, and uses the answer if that has a lease | No hop on one machine |
 | A page sends up to 8 ranges at once | With the first, 1,530 to 1,630 listed terminals per second became 4,390 to 4,950 |
 
-A name lookup asks every host, and takes 132 to 134 ms, as before. **10 ms is below one hop**, so it needs a leased copy of all names on each machine, which was not built.
+A name lookup asks every host, and takes 132 to 134 ms, as before. **10 ms is below one hop**, so it needs a leased copy of all names on each machine, which was not built. Even that would lack the links, which only the host knows. If all hosts are on the API's machine, the API asks them directly.
 Cached routes were left: they are slower by the change of threads that [the HTTP server](http-server.md) describes, and answer 70,000 to 87,000 requests per second.
 
 ## A million customers
 
-**Missed.** With ten clients, 20 customer hosts and the full network on 32 cores, one run of each version was interrupted after 150 s, with about 22 cores busy on average.
-Its output was cut, so the count that it had reached and the bottleneck are unknown.
+With ten clients, 20 customer hosts and the full network on 32 cores, earlier runs were interrupted after 150 s. On 8 cores, 250,000 customers showed why: after 170 s, 188,000 were created, 108,000 admitted,
+and the registry was in term 48. Creations outran decisions. Every undecided customer then cost the leader a poll for visibility every 10 ms, and two decodings of its row every 500 ms, for its terminal's repeat and its own.
+One event could apply 50,000 operations, which outlasts an election timeout.
+
+| Change | Result |
+|---|---|
+| Large batches wait while 8,192 operations are uncommitted or input is 25 ms late; both intervals grow with the number of tasks; a repeated measurement decodes no row | Measured only together: 250,000 in 26 s on 8 cores, under 160 satellites. The leader takes 60 µs per customer, 40% of it in `malloc` |
+| glibc caches 4,096 free blocks per size instead of 7 | 47 µs |
+| The audit slows down during a burst | Not measured alone |
+| All, on 32 idle cores and the full network | **1,000,000 in 50.4 s**, in one run |
+
+The scenario had split its regions from 500 users on, because its `region_user_count` is low in order to make four regions. It now splits at the default 400,000.
+The leader's thread is the limit: it decodes a row about ten times per customer. A snapshot of a million rows is still copied in one event; it was not timed.
 
 ## Ten minutes without the registry
 

@@ -4,6 +4,7 @@
  * can be incomplete, so that its cursor passes a row that has changed again. Clocks have the same
  * rate, and each timer holds the ticks that remain. The host can restart with an empty cache, and
  * then uses no poll of its first CONFIRMATION_AGE for a lease.
+ * The current leader also pushes the rows after any revision, and the host's reply acknowledges.
  *
  * While the host has a lease, it has every revision that a leader has confirmed to a client. */
 
@@ -52,6 +53,9 @@ byte lease_timer, restart_timer;
 
 Poll poll;
 
+/* The rows after `push_start` up to `push_end`, which is 0 without a push. It can arrive often. */
+byte push_term, push_start, push_end;
+
 #define DECREMENT(timer) timer = (timer > 0 -> timer - 1 : 0)
 #define POLLED_REVISION (poll.term == term -> revision : deposed_revision)
 
@@ -75,6 +79,12 @@ Poll poll;
 #define ACCEPTS_CURSOR true
 #else
 #define ACCEPTS_CURSOR (cursor_term <= poll.term)
+#endif
+
+#ifdef WEAKEN_PUSH_SKIPS_ROWS
+#define FOLLOWS_CURSOR true
+#else
+#define FOLLOWS_CURSOR (push_start <= cursor_revision)
 #endif
 
 inline end_poll() {
@@ -128,6 +138,7 @@ active proctype run_leaders() {
        acknowledged_revision = (poll.term == term && cursor_revision > acknowledged_revision
                                   -> cursor_revision : acknowledged_revision)
      }
+  :: d_step { revision > 0 -> push_term = term; push_start = revision - 1; push_end = revision }
   :: d_step { poll.state == received -> answer_poll(true, true) }
   :: d_step { poll.state == received -> answer_poll(true, false) }
   :: d_step {
@@ -142,9 +153,19 @@ active proctype run_host() {
   :: d_step { poll.state == idle -> send_poll(term) }
   :: d_step { end_poll() }
   :: d_step {
+       push_end > cursor_revision && push_term == cursor_term && FOLLOWS_CURSOR ->
+       cached_revision =
+         (cached_revision == cursor_revision && push_start <= cursor_revision
+            -> push_end : cached_revision);
+       cursor_revision = push_end;
+       acknowledged_revision = (push_term == term && push_end > acknowledged_revision
+                                  -> push_end : acknowledged_revision)
+     }
+  :: d_step {
        poll.state == answered ->
+       cursor_revision = (cursor_term == poll.term && cursor_revision > poll.page_revision
+                            -> cursor_revision : poll.page_revision);
        cursor_term = poll.term;
-       cursor_revision = poll.page_revision;
        cached_revision = (poll.is_complete -> cursor_revision : cached_revision);
 #ifdef WEAKEN_LEASE_FROM_ARRIVAL
        poll.host_timer = LEASE_DURATION;

@@ -13,6 +13,7 @@ constexpr Duration max_sample_age = 800ms;
 constexpr Duration max_access_node_sample_age = 1800ms;
 constexpr Duration refresh_timeout = 200ms;
 
+constexpr Duration local_read_timeout = 50ms;
 constexpr Duration host_query_interval = 1ms;
 /// An access node visits all of its links to answer.
 constexpr Duration beam_query_interval = 50ms;
@@ -138,13 +139,30 @@ ServiceTimeline ClusterView::read_timeline(const std::vector<NodeAddress>& nodes
   return service.add_samples(hosts, control_->get_time());
 }
 
+std::optional<wire::HostAnswer> ClusterView::try_find_local_name(const wire::NodeQuery& query) {
+  std::vector<NodeAddress> hosts;
+  for (const std::uint32_t index : query.host().find_name().hosts()) {
+    if (!is_local(hosts.emplace_back(to_address(to_id<TerminalHostId>(index)))))
+      return std::nullopt;
+  }
+  wire::HostAnswer merged;
+  for (const wire::NodeAnswer& answer : control_->query_nodes(hosts, query, local_read_timeout)) {
+    if (!answer.has_host()) return std::nullopt;
+    merged.MergeFrom(answer.host());
+  }
+  // Only the registry can tell a name that has just moved from the duplicates of an import.
+  if (merged.is_stale() || merged.error() != wire::HostAnswer::NONE || merged.snapshots_size() > 1)
+    return std::nullopt;
+  return merged;
+}
+
 std::optional<wire::HostAnswer> ClusterView::try_read_local_host(NodeAddress host,
                                                                  const wire::NodeQuery& query) {
-  constexpr Duration timeout = 50ms;
+  if (query.host().has_find_name()) return try_find_local_name(query);
   if (!is_local(host) || !(query.host().has_get_user() || query.host().has_list_terminals()))
     return std::nullopt;
-  wire::HostAnswer answer =
-      std::move(*control_->query_nodes({&host, 1}, query, timeout).front().mutable_host());
+  wire::HostAnswer answer = std::move(
+      *control_->query_nodes({&host, 1}, query, local_read_timeout).front().mutable_host());
   if (answer.is_stale() || (answer.snapshots().empty() && !answer.has_page())) return std::nullopt;
   return answer;
 }

@@ -96,6 +96,8 @@ class ClusterView {
   /// Returns the answer of a terminal host on this machine, if it has a read lease and is not busy.
   std::optional<wire::HostAnswer> try_read_local_host(NodeAddress host,
                                                       const wire::NodeQuery& query);
+  /// Returns nothing unless all hosts of the lookup are local, and have read leases.
+  std::optional<wire::HostAnswer> try_find_local_name(const wire::NodeQuery& query);
   wire::NodeAnswer query_node(NodeAddress node, const wire::NodeQuery& query, Duration timeout);
 
   std::shared_ptr<const runtime::DeploymentSnapshot> snapshot_;

@@ -158,6 +158,8 @@ void HostFeed::answer_poll(TerminalHostId id, Host& host, Time now) {
         get_instance_status(get_assigned_address(id, page.started_assignment())).silence;
     if (silence >= instance_silence_timeout) page.set_failure_age_ms(silence / 1ms);
   }
+  pusher_.handle_page(host.ticket->caller,
+                      page.is_complete() ? std::optional(page.cursor().revision()) : std::nullopt);
   environment_.endpoint.send_reply(*std::exchange(host.ticket, std::nullopt),
                                    page.SerializeAsString());
 }
@@ -167,6 +169,7 @@ void HostFeed::update_hosts() {
   update_confirmation(now);
   for (auto& [instance, host] : hosts_) {
     if (host.ticket) answer_poll(get_host_id(instance), host, now);
+    if (!host.ticket && now < host.lease_end) pusher_.push_rows(instance);
   }
   const auto may_have_lease = [&](NodeAddress instance) {
     return now < start_time_ + customer::max_lease_overlap ||

@@ -6,6 +6,7 @@
 
 #include "registry/importer.hpp"
 #include "registry/proposal_queue.hpp"
+#include "registry/row_pusher.hpp"
 #include "registry/takeover_policy.hpp"
 
 namespace skylease::registry {
@@ -71,6 +72,7 @@ class HostFeed {
   const Environment& environment_;
   ProposalQueue& proposals_;
   Importer& importer_;
+  RowPusher pusher_{environment_};
   Time start_time_ = environment_.get_time();
   std::map<NodeAddress, Host> hosts_;  ///< By instance.
   std::map<TerminalHostId, Assignment> started_assignments_;

@@ -48,11 +48,13 @@ void Leadership::handle_timer() {
     importer_.handle_timer();
     auditor_.handle_timer();
     driver_.handle_timer();
+    queries_.handle_timer();
     holds_.handle_timer();
   }
   proposals_.flush_operations(feed_.get_visible_revision());
   next_timer_ = std::clamp(is_serving() ? driver_.get_next_timer() : infinite_time,
                            last_timer_ + batch_interval, last_timer_ + idle_tick_interval);
+  if (queries_.has_queued_changes()) next_timer_ = last_timer_ + batch_interval;
   if (holds_.is_busy()) next_timer_ = last_timer_ + batch_interval;
 }
 

@@ -6,10 +6,18 @@ namespace skylease::registry {
 namespace {
 
 constexpr Duration page_interval = 100ms;
+/// Repairs yield to a burst of requests.
+constexpr Duration burst_page_interval = 1s;
+constexpr std::size_t min_burst_user_count = 5000;
 constexpr Duration pass_interval = 500ms;
 constexpr int rows_per_sweep_step = 2000;
 
 }  // namespace
+
+Duration LedgerAuditor::get_page_interval() const {
+  return environment_.table.get_pending_users().size() < min_burst_user_count ? page_interval
+                                                                              : burst_page_interval;
+}
 
 void LedgerAuditor::handle_timer() {
   const CustomerTable::RangeMap& ranges = environment_.table.get_ranges();
@@ -17,7 +25,7 @@ void LedgerAuditor::handle_timer() {
   for (const RegionId region : regions_.list_regions()) {
     RegionAudit& audit = audits_.try_emplace(region, RegionAudit{{regions_, region}}).first->second;
     if (environment_.get_time() < audit.next_page_time) continue;
-    audit.next_page_time = environment_.get_time() + page_interval;
+    audit.next_page_time = environment_.get_time() + get_page_interval();
     audit.scanner.read_next_page(
         make_ledger_scan(std::views::values(ranges)),
         std::bind_front(&LedgerAuditor::handle_page, this, region, std::ref(audit)));
@@ -27,7 +35,7 @@ void LedgerAuditor::handle_timer() {
 
 void LedgerAuditor::continue_sweep() {
   if (environment_.get_time() < next_sweep_time_) return;
-  next_sweep_time_ = environment_.get_time() + page_interval;
+  next_sweep_time_ = environment_.get_time() + get_page_interval();
   // The first pass that ends in a round can have begun before it.
   const bool has_pass =
       std::ranges::any_of(audits_, [](const auto& entry) { return entry.second.pass_count >= 2; });

@@ -38,6 +38,7 @@ class LedgerAuditor {
     std::set<RegionId> read_regions;
   };
 
+  Duration get_page_interval() const;
   void continue_sweep();
   void handle_page(RegionId region, RegionAudit& audit, const wire::RegionReply& page,
                    bool is_last);

@@ -41,7 +41,7 @@ bool QueryService::handle_query(const rpc::Ticket& ticket, const wire::HostQuery
     const auto& changes = query.change_terminals().changes();
     if (changes.size() > max_terminals_per_query || !std::ranges::all_of(changes, is_valid))
       return false;
-    commit_changes(ticket, query.change_terminals());
+    change_queue_.add_batch(ticket, query.change_terminals());
     return true;
   }
   if (!query.has_get_user() && !query.has_list_terminals() && !query.has_find_name()) return false;
@@ -100,9 +100,10 @@ QueryService::OperationOrError QueryService::prepare_change(const wire::Terminal
     operation.mutable_change()->set_user(UINT32_MAX);
     return operation;
   }
-  if (proposals_.size() >= max_pending_operation_count) {
+  if (const std::size_t count = proposals_.size() + change_queue_.get_change_count();
+      count >= max_pending_operation_count) {
     return make_error(HostAnswer::THROTTLED,
-                      fmt::format("the registry has {} uncommitted changes", proposals_.size()));
+                      fmt::format("the registry has {} uncommitted changes", count));
   }
   if (!change.name().empty() && feed_.has_unimported_host()) {
     return make_error(HostAnswer::UNAVAILABLE,

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "core/token_bucket.hpp"
+#include "registry/change_queue.hpp"
 #include "registry/host_feed.hpp"
 
 namespace skylease::registry {
@@ -21,6 +22,9 @@ class QueryService {
 
   /// Returns false if `query` is invalid.
   bool handle_query(const rpc::Ticket& ticket, const wire::HostQuery& query);
+  void handle_timer() { change_queue_.handle_timer(); }
+  /// True if `handle_timer` should be called within milliseconds.
+  bool has_queued_changes() const { return change_queue_.get_change_count() > 0; }
 
  private:
   using OperationOrError = std::variant<wire::ChangeOperation, wire::HostAnswer>;
@@ -49,6 +53,8 @@ class QueryService {
   std::map<std::uint32_t, std::uint32_t> pending_creation_counts_;  ///< By a range's first user.
   std::set<std::uint32_t> enrolled_ranges_;  ///< The first users of proposed enrolments.
   std::map<TerminalHostId, TokenBucket> change_tokens_;
+  ChangeQueue change_queue_{environment_.context, [this] { return proposals_.size(); },
+                            std::bind_front(&QueryService::commit_changes, this)};
 };
 
 }  // namespace skylease::registry

@@ -14,6 +14,12 @@ using wire::Customer;
 
 constexpr Duration repeat_interval = 500ms;
 constexpr Duration visibility_poll_interval = 10ms;
+/// With many tasks, both intervals grow so that their work per second stays bounded. A region
+/// awaits an answer for 3 s.
+constexpr Duration repeat_interval_per_task = 100us;
+constexpr Duration max_repeat_interval = 2500ms;
+constexpr Duration poll_interval_per_task = 10us;
+constexpr Duration max_visibility_poll_interval = 200ms;
 /// A request that needs no measurement waits this long for one, because its access node also gives
 /// the terminal the answer.
 constexpr Duration measurement_wait = 400ms;
@@ -61,8 +67,18 @@ RequestDriver::Task& RequestDriver::start_task(const Customer& row) {
   task.region = to_id<RegionId>(row.region());
   task.revision = row.revision();
   task.start_time = now;
-  schedule_task(user, task, now + visibility_poll_interval);
+  schedule_task(user, task, now + get_poll_interval());
   return task;
+}
+
+Duration RequestDriver::get_poll_interval() const {
+  return std::clamp<Duration>(poll_interval_per_task * tasks_.size(), visibility_poll_interval,
+                              max_visibility_poll_interval);
+}
+
+Duration RequestDriver::get_repeat_interval() const {
+  return std::clamp<Duration>(repeat_interval_per_task * tasks_.size(), repeat_interval,
+                              max_repeat_interval);
 }
 
 void RequestDriver::schedule_task(UserId user, Task& task, Time time) {
@@ -80,12 +96,31 @@ void RequestDriver::handle_row(const Customer& row) {
       (found->second.state != Task::State::committing || found->second.is_redirected);
   if (customer::awaits_decision(row) || row.phase() == Customer::REFUSED || is_verifying) {
     Task& task = start_task(row);
+    task.has_request_in_flight = customer::has_request_in_flight(row);
     // The retry delay counts from the refusal.
     if (row.phase() == Customer::REFUSED && task.state == Task::State::committing)
       task.start_time = environment_.get_time();
   } else if (found != tasks_.end()) {
     tasks_.erase(found);
   }
+}
+
+RequestDriver::Task* RequestDriver::find_measured_task(const AdmissionRequest& request) {
+  // A terminal repeats its request until the decision, and decoding its row would dominate a burst.
+  if (const auto found = tasks_.find(request.report.user);
+      found != tasks_.end() && found->second.has_request_in_flight &&
+      found->second.generation == request.sequence) {
+    return &found->second;
+  }
+  const std::optional<Customer> row = environment_.find_row(request.report.user);
+  if (!row || request.sequence < row->generation()) return nullptr;
+  if (request.sequence > row->generation()) {
+    restate_request(*row, request.sequence);
+    return nullptr;
+  }
+  // An admitted terminal repeats its request if its region does not know it.
+  const bool is_repeat = row->phase() == Customer::ADMITTED && request.keeps_terms;
+  return customer::has_request_in_flight(*row) || is_repeat ? &start_task(*row) : nullptr;
 }
 
 bool RequestDriver::handle_measured_request(TerminalHostId host,
@@ -95,18 +130,9 @@ bool RequestDriver::handle_measured_request(TerminalHostId host,
   const AdmissionRequest& request = requests->front();
   const UserId user = request.report.user;
   if (environment_.network.get_terminal_host(user) != host) return false;
-  const std::optional<Customer> row = environment_.find_row(user);
-  if (!row || request.sequence < row->generation()) return true;
-  if (request.sequence > row->generation()) {
-    restate_request(*row, request.sequence);
-    return true;
-  }
-  // An admitted terminal repeats its request if its region does not know it.
-  if (!customer::has_request_in_flight(*row) &&
-      !(row->phase() == Customer::ADMITTED && request.keeps_terms)) {
-    return true;
-  }
-  Task& task = start_task(*row);
+  Task* const found = find_measured_task(request);
+  if (!found) return true;
+  Task& task = *found;
   if (task.measurement && task.measurement->report_version > measured.report_version()) return true;
   task.measurement = {request.report, measured.report_version(), measured.access_node()};
   if (!task.is_measurement_sent && task.state == Task::State::scheduled)
@@ -141,7 +167,7 @@ void RequestDriver::queue_repair_release(RegionId region, UserId user, std::uint
 
 void RequestDriver::advance_task(UserId user, Task& task, Time now) {
   if (task.revision > feed_.get_visible_revision())
-    return schedule_task(user, task, now + visibility_poll_interval);
+    return schedule_task(user, task, now + get_poll_interval());
   const Customer row = environment_.find_row(user).value();
   const Duration age = now - task.start_time;
   if (row.phase() == Customer::REFUSED) {
@@ -194,8 +220,8 @@ void RequestDriver::send_requests(RegionId region, RegionQueue& queue, Time now)
     if (task.state != Task::State::queued || task.region != region) continue;
     *requests.Add() = make_request(user, task);
     task.is_measurement_sent = task.measurement.has_value();
-    schedule_task(user, task, now + repeat_interval);
-    queue.answer_deadline = now + 2 * repeat_interval;
+    schedule_task(user, task, now + get_repeat_interval());
+    queue.answer_deadline = now + 2 * get_repeat_interval();
   }
   for (; !queue.repair_releases.empty() && requests.size() < max_requests_per_call;
        queue.repair_releases.pop_back()) {

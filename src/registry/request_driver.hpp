@@ -51,6 +51,7 @@ class RequestDriver {
     std::uint64_t revision = 0;  ///< It must be visible before the first transmission.
     Time start_time{};
     Time due_time{};
+    bool has_request_in_flight = false;  ///< If true, the row has that too.
     bool is_measurement_sent = false;
     bool is_redirected = false;
     /// An earlier leader can have sent it, and its terminal can have the answer already.
@@ -69,6 +70,10 @@ class RequestDriver {
   using ScheduleEntry = std::pair<Time, UserId>;
 
   Task& start_task(const wire::Customer& row);
+  /// Returns the task that the measurement `request` belongs to, or null.
+  Task* find_measured_task(const AdmissionRequest& request);
+  Duration get_poll_interval() const;
+  Duration get_repeat_interval() const;
   void schedule_task(UserId user, Task& task, Time time);
   void advance_task(UserId user, Task& task, Time now);
   void send_requests(RegionId region, RegionQueue& queue, Time now);

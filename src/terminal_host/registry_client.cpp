@@ -10,6 +10,7 @@ constexpr int max_requests_per_call = 1000;
 constexpr int max_request_call_count = 8;
 /// A terminal repeats a request that is dropped here.
 constexpr std::size_t max_unsent_request_count = 100'000;
+constexpr std::size_t max_waiting_push_count = 64;
 
 }  // namespace
 
@@ -39,15 +40,22 @@ void RegistryClient::start_poll() {
     range.set_next_user(cache_.get_next_user(first_user, range.end_user()));
   }
   is_polling_ = true;
-  registry_.start_call(call.SerializeAsString(),
-                       [this, poll_time = endpoint_.get_time()](const auto& reply) {
-                         is_polling_ = false;
-                         if (const auto page = rpc::parse_reply<wire::FeedPage>(reply))
-                           handle_page(*page, poll_time);
-                       });
+  registry_.start_call(
+      call.SerializeAsString(),
+      [this, cursor = poll.cursor(), poll_time = endpoint_.get_time()](const auto& reply) {
+        is_polling_ = false;
+        if (const auto page = rpc::parse_reply<wire::FeedPage>(reply))
+          handle_page(*page, cursor, poll_time);
+      });
 }
 
-void RegistryClient::handle_page(const wire::FeedPage& page, Time poll_time) {
+void RegistryClient::handle_page(const wire::FeedPage& page, const wire::FeedCursor& poll_cursor,
+                                 Time poll_time) {
+  // Another leader has not tested whether its history has the rows that were pushed since the poll.
+  if (page.has_cursor() && page.cursor().term() != poll_cursor.term() &&
+      cache_.get_cursor().revision() != poll_cursor.revision()) {
+    return;
+  }
   awaits_import_ = !page.has_cursor();
   // The next poll acknowledges revisions whose rows can be on later pages.
   if (!page.is_complete()) lease_end_ = std::min(lease_end_, endpoint_.get_time());
@@ -55,22 +63,51 @@ void RegistryClient::handle_page(const wire::FeedPage& page, Time poll_time) {
   assignments_.observe_started_assignment(page.started_assignment());
   assignments_.observe_committed_assignment(page.committed_assignment());
   failure_age_ = page.failure_age_ms() * 1ms;
-  const auto is_own_user = [this](std::uint32_t user) {
-    return std::ranges::any_of(ranges_, [user](const terminal::UserRange& range) {
-      return user - range.first_user < range.user_count;
-    });
-  };
-  for (const std::string& bytes : page.rows()) {
-    wire::Customer row;
-    if (row.ParseFromString(bytes) && row.has_position() && is_own_user(row.user()))
-      row_handler_(std::move(row));
-  }
-  cache_.set_cursor(page.cursor());
+  apply_rows(page.rows(), page.cursor());
+  apply_pushes();
   has_caught_up_ |= page.is_complete();
   // A previous process can have acknowledged changes of a later leader than this one.
   const bool may_be_deposed = poll_time < start_time_ + customer::max_confirmation_age;
   if (page.grants_read_lease() && !may_be_deposed)
     lease_end_ = poll_time + customer::read_lease_duration;
+}
+
+void RegistryClient::apply_rows(const google::protobuf::RepeatedPtrField<std::string>& rows,
+                                const wire::FeedCursor& cursor) {
+  const auto is_own_user = [this](std::uint32_t user) {
+    return std::ranges::any_of(ranges_, [user](const terminal::UserRange& range) {
+      return user - range.first_user < range.user_count;
+    });
+  };
+  const std::uint64_t passed_revision =
+      cache_.get_cursor().term() == cursor.term() ? cache_.get_cursor().revision() : 0;
+  for (const std::string& bytes : rows) {
+    wire::Customer row;
+    if (row.ParseFromString(bytes) && row.has_position() && is_own_user(row.user()) &&
+        row.revision() > passed_revision) {
+      row_handler_(std::move(row));
+    }
+  }
+  if (cursor.revision() >= passed_revision) cache_.set_cursor(cursor);
+}
+
+void RegistryClient::handle_push(const rpc::Ticket& ticket, wire::FeedPush push) {
+  if (!has_caught_up_ || pushes_.size() == max_waiting_push_count)
+    return endpoint_.reject_call(ticket);
+  const std::uint64_t previous_revision = push.previous_revision();
+  pushes_.emplace(previous_revision, std::pair(ticket, std::move(push)));
+  apply_pushes();
+}
+
+void RegistryClient::apply_pushes() {
+  for (auto next = pushes_.begin(); next != pushes_.end(); next = pushes_.erase(next)) {
+    const auto& [ticket, push] = next->second;
+    if (push.cursor().term() == cache_.get_cursor().term()) {
+      if (push.previous_revision() > cache_.get_cursor().revision()) return;
+      apply_rows(push.rows(), push.cursor());
+    }
+    endpoint_.send_reply(ticket, cache_.get_cursor().SerializeAsString());
+  }
 }
 
 void RegistryClient::send_request(const terminal::ForwardedRequest& request) {

@@ -36,13 +36,19 @@ class RegistryClient {
   /// Stops an import, which would lose the terminals of the damaged log.
   void report_damaged_cache() { is_cache_damaged_ = true; }
   void send_request(const terminal::ForwardedRequest& request);
+  /// Answers `ticket` once the cache has the rows that precede `push`.
+  void handle_push(const rpc::Ticket& ticket, wire::FeedPush push);
   void handle_timer();
   Time get_next_timer() const;
 
  private:
   bool can_send_requests() const;
   void start_poll();
-  void handle_page(const wire::FeedPage& page, Time poll_time);
+  void handle_page(const wire::FeedPage& page, const wire::FeedCursor& poll_cursor, Time poll_time);
+  /// Skips the rows that the cache has passed.
+  void apply_rows(const google::protobuf::RepeatedPtrField<std::string>& rows,
+                  const wire::FeedCursor& cursor);
+  void apply_pushes();
   void flush_requests();
 
   rpc::Endpoint& endpoint_;
@@ -53,6 +59,8 @@ class RegistryClient {
   PollAnnotator annotator_;
   RowHandler row_handler_;
   std::deque<wire::MeasuredRequest> unsent_requests_;
+  /// The pushes that have overtaken earlier rows, by `previous_revision`.
+  std::multimap<std::uint64_t, std::pair<rpc::Ticket, wire::FeedPush>> pushes_;
   Time start_time_ = endpoint_.get_time();
   Time lease_end_ = start_time_;
   Duration failure_age_{};

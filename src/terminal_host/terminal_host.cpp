@@ -176,6 +176,8 @@ void TerminalHost::handle_call(const rpc::Ticket& ticket, const std::string& req
   Components& host = *components_;
   wire::HostCall call;
   if (!call.ParseFromString(request)) return host.endpoint.reject_call(ticket);
+  if (call.has_push() && ticket.caller.role == Role::registry && host.registry)
+    return host.registry->handle_push(ticket, std::move(*call.mutable_push()));
   if (call.has_first_legacy_user()) {
     return host.endpoint.send_reply(
         ticket, host.cache.list_legacy_terminals(call.first_legacy_user()).SerializeAsString());

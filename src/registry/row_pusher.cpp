@@ -1,0 +1,42 @@
+#include "registry/row_pusher.hpp"
+
+namespace skylease::registry {
+namespace {
+
+constexpr Duration push_interval = 5ms;
+/// More rows are a bulk load, which the copies in pushes would only slow down.
+constexpr int max_rows_per_push = 500;
+
+}  // namespace
+
+RowPusher::~RowPusher() {
+  for (const auto& [number, call_id] : call_ids_) environment_.endpoint.cancel_call(call_id);
+}
+
+void RowPusher::push_rows(NodeAddress instance) {
+  Stream& stream = streams_[instance];
+  if (!stream.sent_revision || environment_.get_time() < stream.next_push_time) return;
+  const CustomerTable& table = environment_.table;
+  const CustomerTable::Feed& feed = table.get_feed(get_host_id(instance));
+  auto next = feed.upper_bound(*stream.sent_revision);
+  if (next == feed.end()) return;
+  wire::HostCall call;
+  wire::FeedPush& push = *call.mutable_push();
+  for (; next != feed.end(); ++next) {
+    if (push.rows_size() == max_rows_per_push) return stream.sent_revision.reset();
+    push.add_rows()->assign(table.get_rows().get_encoded_row(next->second));
+  }
+  push.set_previous_revision(*stream.sent_revision);
+  *push.mutable_cursor() = table.get_cursor();
+  stream = {table.get_cursor().revision(), environment_.get_time() + push_interval};
+  const std::uint64_t number = ++call_count_;
+  call_ids_[number] = environment_.endpoint.start_call(
+      instance, call.SerializeAsString(), [this, number, instance](const auto& reply) {
+        call_ids_.erase(number);
+        const auto cursor = rpc::parse_reply<wire::FeedCursor>(reply);
+        if (cursor && cursor->term() == environment_.table.get_cursor().term())
+          environment_.unacknowledged_changes.acknowledge_changes(instance, cursor->revision());
+      });
+}
+
+}  // namespace skylease::registry
