@@ -129,7 +129,7 @@ void fuzz_history_block(std::string_view input) {
 }
 
 std::string make_history_block_seed() {
-  return {static_cast<char>(history::BlockType::demand), 1, 2, 4, 6};
+  return {static_cast<char>(history::BlockType::demand), 1, 2, 4, 6, 8};
 }
 
 void fuzz_raft_file(std::string_view input) {

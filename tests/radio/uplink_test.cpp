@@ -15,8 +15,9 @@ UplinkChannel make_channel(Cqi downlink_cqi, double loss_db = 0) {
   return {{.snr_offset_db = 0.2}, downlink_cqi, loss_db};
 }
 
-std::uint64_t compute_rate_bps(const UplinkChannel& channel, std::vector<UnitRange> units) {
+std::uint64_t compute_rate_bps(const UplinkChannel& channel, const std::vector<UnitRange>& units) {
   std::vector<UplinkRange> ranges;
+  ranges.reserve(units.size());
   for (const UnitRange range : units) ranges.push_back({channel, channel.downlink_cqi, range});
   return compute_uplink_rate_bps(ranges);
 }
