@@ -50,7 +50,8 @@ function describeUplink(state) {
     state.max_uplink_bps > 0 && `max ${formatRate(state.max_uplink_bps)}`,
     state.uplink_demand_bps > 0 && `demand ${formatRate(state.uplink_demand_bps)}`,
   ].filter(Boolean);
-  return parts.length > 0 && `uplink ${parts.join(", ")}, granted ${formatRate(state.uplink_rate_bps)}`;
+  return parts.length > 0 &&
+    `uplink ${parts.join(", ")}, granted ${formatRate(state.uplink_rate_bps)}`;
 }
 
 /** @param {TerminalState} state */
