@@ -19,6 +19,11 @@ const terminal::Terminal* OutsideFilter::find_active_terminal(UserId user) const
   return terminal.is_active() ? &terminal : nullptr;
 }
 
+bool OutsideFilter::has_uplink_demand(UserId user) const {
+  const std::optional<wire::Customer> row = rows_.find_row(user);
+  return row && row->uplink_demand_bps() > 0;
+}
+
 std::optional<wire::Message> OutsideFilter::filter_message(AccessNodeId node,
                                                            std::string_view payload, Time now) {
   wire::Message message;
@@ -68,7 +73,8 @@ bool OutsideFilter::filter_uplink(const wire::Uplink& uplink, Time now, wire::Up
     for (const terminal::LostNode& lost : terminal->lost_nodes)
       report.lost_nodes.push_back(lost.node);
     append_row(*filtered_batch.mutable_reports(), report);
-    if (report.demand_bps != terminal->demand_bps)
+    // A report has only the paired rate, from which the two directions cannot be restored.
+    if (report.demand_bps != terminal->demand_bps && !has_uplink_demand(report.user))
       terminals_.set_demand(report.user, report.demand_bps);
   }
   filtered.set_region(uplink.region());

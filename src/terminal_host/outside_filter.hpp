@@ -20,6 +20,7 @@ class OutsideFilter {
  private:
   /// Returns null unless `user` is a customer of this host that has or requests an admission.
   const terminal::Terminal* find_active_terminal(UserId user) const;
+  bool has_uplink_demand(UserId user) const;
   bool filter_uplink(const wire::Uplink& uplink, Time now, wire::Uplink& filtered);
   bool filter_claims(AccessNodeId node, Time now, wire::ClaimRequest& request);
 

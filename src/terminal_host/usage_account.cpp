@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 
 #include "terminal/assessment.hpp"
+#include "terminal/floor_radio.hpp"
 
 namespace skylease::terminal_host {
 namespace {
@@ -14,15 +16,6 @@ constexpr Epoch never = std::numeric_limits<Epoch>::max();
 constexpr int values_per_outage = 3;
 /// Each report repeats the whole record, so one with this many outages is closed.
 constexpr int max_outages_per_record = 64;
-
-/// The network can apply a lower minimum before the terminal has the answer to its request.
-std::uint32_t get_owed_rate_bps(const terminal::Terminal& terminal, Epoch epoch) {
-  if (!terminal.is_admitted()) return 0;
-  const terminal::AdmissionState& admission = terminal.admission;
-  const std::uint32_t owed_bps = admission.get_owed_rate_bps(epoch);
-  if (admission.transmitted_sequence != admission.sequence) return owed_bps;
-  return std::min(owed_bps, admission.get_requested_terms().min_rate_bps);
-}
 
 }  // namespace
 
@@ -41,7 +34,7 @@ class UsageAccount::Timeline {
  public:
   Timeline(const UsageAccount& account, const std::vector<GrantSpan>& open_grants,
            const Settlement& settlement)
-      : stalls_(settlement.interruptions.get_stalls()) {
+      : stalls_(settlement.interruptions.get_stalls()), uplink_samples_(account.uplink_samples_) {
     for (const auto* grants : {&account.grants_, &open_grants}) {
       for (const GrantSpan& grant : *grants) {
         const std::size_t first_index = interruptions_.size();
@@ -68,11 +61,12 @@ class UsageAccount::Timeline {
     for (const Entry& entry : entries_) add_bounds(*entry.grant);
     std::ranges::for_each(interruptions_, add_bounds);
     std::ranges::for_each(stalls_, add_bounds);
-    return next_epoch;
+    const auto sample = std::ranges::upper_bound(uplink_samples_, epoch, {}, &UplinkSample::epoch);
+    return sample == uplink_samples_.end() ? next_epoch : std::min(next_epoch, sample->epoch);
   }
 
   /// A protection copy repeats the bits of the other grants, so it replaces their rate.
-  std::uint64_t get_rate_bps(Epoch epoch) const {
+  std::uint64_t get_downlink_rate_bps(Epoch epoch) const {
     std::uint64_t sum_bps = 0;
     std::uint64_t copy_bps = 0;
     for (const Entry& entry : entries_) {
@@ -86,13 +80,36 @@ class UsageAccount::Timeline {
     return std::max(sum_bps, copy_bps);
   }
 
+  std::uint64_t get_uplink_rate_bps(Epoch epoch) const {
+    std::vector<UplinkRange> ranges;
+    std::uint64_t copy_bps = 0;
+    for (const Entry& entry : entries_) {
+      const GrantSpan& grant = *entry.grant;
+      std::optional<UplinkChannel> channel =
+          is_working(entry, epoch) ? find_uplink(grant, epoch) : std::nullopt;
+      if (!channel) continue;
+      channel->downlink_cqi = std::max(channel->downlink_cqi, grant.cqi);
+      const std::size_t first_index = ranges.size();
+      for (const UnitRange units : grant.ranges) ranges.push_back({*channel, grant.cqi, units});
+      if (!grant.is_copy) continue;
+      copy_bps =
+          std::max(copy_bps, compute_uplink_rate_bps(std::span(ranges).subspan(first_index)));
+      ranges.resize(first_index);
+    }
+    return std::max(copy_bps, compute_uplink_rate_bps(ranges));
+  }
+
   bool is_stalled(Epoch epoch) const {
     return std::ranges::any_of(stalls_, [&](const auto& stall) { return stall.contains(epoch); });
   }
 
   /// Returns why the grants that worked in the previous epoch do not suffice in `epoch`.
   OutageCause find_loss_cause(Epoch epoch) const {
-    OutageCause cause = OutageCause::grant_withdrawn;
+    // With the same units on the downlink, only the uplink's channel can have become worse.
+    const bool has_faded = !uplink_samples_.empty() &&
+                           get_downlink_rate_bps(epoch) == get_downlink_rate_bps(epoch - 1) &&
+                           get_uplink_rate_bps(epoch) < get_uplink_rate_bps(epoch - 1);
+    OutageCause cause = has_faded ? OutageCause::fade : OutageCause::grant_withdrawn;
     for (const Entry& entry : entries_) {
       const bool starts = entry.grant->start_epoch == epoch;
       if (is_working(entry, epoch) || !(starts || is_working(entry, epoch - 1))) continue;
@@ -119,6 +136,16 @@ class UsageAccount::Timeline {
         .subspan(entry.first_interruption_index, entry.interruption_count);
   }
 
+  /// A review can follow the start of its grant, so the first sample also holds before its epoch.
+  std::optional<UplinkChannel> find_uplink(const GrantSpan& grant, Epoch epoch) const {
+    std::optional<UplinkChannel> channel;
+    for (const UplinkSample& sample : uplink_samples_) {
+      if (sample.beam == std::pair(grant.node, grant.beam) && (!channel || sample.epoch <= epoch))
+        channel = sample.channel;
+    }
+    return channel;
+  }
+
   bool is_working(const Entry& entry, Epoch epoch) const {
     return entry.grant->start_epoch <= epoch && epoch < entry.grant->end_epoch &&
            std::ranges::none_of(get_interruptions(entry), [&](const Interruption& interruption) {
@@ -127,6 +154,7 @@ class UsageAccount::Timeline {
   }
 
   const std::vector<Interruption>& stalls_;
+  const std::vector<UplinkSample>& uplink_samples_;
   std::vector<Entry> entries_;
   std::vector<Interruption> interruptions_;
 };
@@ -138,8 +166,8 @@ UsageAccount::UsageAccount(const terminal::Terminal& terminal, std::string fleet
       fleets_{std::move(fleet)},
       outage_cause_(OutageCause::first_grant) {
   if (!is_resumed) return;
-  set_input(min_rate_bps, get_owed_rate_bps(terminal, epoch), epoch);
-  had_minimum_ = latest_inputs_[min_rate_bps] > 0;
+  set_minimums(terminal, epoch);
+  had_minimum_ = has_minimum(latest_inputs_);
   if (had_minimum_) outage_cause_ = OutageCause::platform_down;
 }
 
@@ -149,24 +177,100 @@ void UsageAccount::set_input(Input input, std::uint32_t value, Epoch epoch) {
                   {epoch, value, input});
 }
 
+void UsageAccount::set_minimums(const terminal::Terminal& terminal, Epoch epoch) {
+  const terminal::AdmissionState& admission = terminal.admission;
+  ContractRates rates = terminal.is_admitted() ? admission.terms.get_rates() : ContractRates{};
+  bool is_owed = terminal.is_admitted() && admission.get_owed_rate_bps(epoch) > 0;
+  const auto lower_rates = [&](std::uint32_t downlink_bps, std::uint32_t uplink_bps) {
+    rates.min_downlink_bps = std::min(rates.min_downlink_bps, downlink_bps);
+    rates.min_uplink_bps = std::min(rates.min_uplink_bps, uplink_bps);
+  };
+  // A higher minimum applies some epochs after its acknowledgement.
+  if (admission.get_owed_rate_bps(epoch) < admission.terms.min_rate_bps)
+    lower_rates(latest_inputs_[min_downlink_bps], latest_inputs_[min_uplink_bps]);
+  // The network can apply a lower one before the terminal has the answer to its request.
+  if (admission.is_changing && admission.transmitted_sequence == admission.sequence) {
+    const ContractRates requested = admission.requested_terms.get_rates();
+    lower_rates(requested.min_downlink_bps, requested.min_uplink_bps);
+    is_owed = is_owed && admission.requested_terms.min_rate_bps > 0;
+  }
+  // While a minimum changes from one direction to the other, any working grant counts as service.
+  if (is_owed && rates.min_uplink_bps == 0)
+    rates.min_downlink_bps = std::max(rates.min_downlink_bps, 1U);
+  set_input(min_downlink_bps, rates.min_downlink_bps, epoch);
+  set_input(min_uplink_bps, rates.min_uplink_bps, epoch);
+}
+
+GrantSpan UsageAccount::make_grant(const terminal::Link& link, Epoch start_epoch,
+                                   Epoch end_epoch) const {
+  GrantSpan grant(link, start_epoch, end_epoch);
+  if (!uplink_samples_.empty())
+    grant.ranges.assign(link.grant.ranges.begin(), link.grant.ranges.end());
+  return grant;
+}
+
 void UsageAccount::change_fleet(std::string fleet, Epoch epoch) {
   if (fleet == fleets_.back()) return;
   fleets_.push_back(std::move(fleet));
   set_input(fleet_number, latest_inputs_[fleet_number] + 1, epoch);
 }
 
-void UsageAccount::observe_terminal(const terminal::Terminal& terminal, terminal::Radio& radio,
-                                    Epoch epoch) {
-  const std::uint32_t owed_bps = get_owed_rate_bps(terminal, epoch + 1);
-  set_input(min_rate_bps, owed_bps, epoch + 1);
-  set_input(demand_bps, terminal.demand_bps, get_epoch(terminal.demand_change_time - 1us) + 1);
-  set_input(is_suspended, owed_bps > 0 && terminal.admission.suspended, epoch + 1);
-  const auto has_signal = [&](AccessNodeId node) { return radio.has_signal(user_, node, epoch); };
+void UsageAccount::observe_terminal(const TerminalReview& review) {
+  const terminal::Terminal& terminal = review.terminal;
+  const Epoch epoch = review.epoch;
+  set_minimums(terminal, epoch + 1);
+  // The time is that of the paired rate, which a change of one direction can leave as it is.
+  const bool is_time_new =
+      terminal.demand_change_time != std::exchange(demand_time_, terminal.demand_change_time);
+  const Epoch demand_epoch = is_time_new ? get_epoch(demand_time_ - 1us) + 1 : epoch + 1;
+  set_input(downlink_demand_bps, review.demand.downlink_bps, demand_epoch);
+  set_input(uplink_demand_bps, review.demand.uplink_bps, demand_epoch);
+  const bool is_owed = has_minimum(latest_inputs_);
+  set_input(is_suspended, is_owed && terminal.admission.suspended, epoch + 1);
+  const auto has_signal = [&](AccessNodeId node) {
+    return review.radio.has_signal(user_, node, epoch);
+  };
   set_input(is_uncovered,
-            owed_bps > 0 && std::ranges::none_of(terminal.links, &terminal::Link::held) &&
-                std::ranges::none_of(radio.find_candidate_nodes(user_), has_signal),
+            is_owed && std::ranges::none_of(terminal.links, &terminal::Link::held) &&
+                std::ranges::none_of(review.radio.find_candidate_nodes(user_), has_signal),
             epoch);
-  observe_channel(terminal, radio, epoch);
+  observe_channel(terminal, review.radio, epoch);
+  if (review.demand.uplink_bps > 0) observe_uplinks(review);
+}
+
+void UsageAccount::observe_uplinks(const TerminalReview& review) {
+  const terminal::Observation observation = review.radio.get_observation(user_);
+  for (const terminal::Link& link : review.terminal.links) {
+    if (!link.held || !link.has_units()) continue;
+    const Cqi cqi =
+        review.radio.get_cqi(user_, link.node, to_beam_mask(link.grant.beam), review.epoch);
+    const UplinkSample sample{
+        review.epoch,
+        {link.node, link.grant.beam},
+        terminal::make_uplink_channel(review.network, link.node, cqi, observation)};
+    const auto samples = std::views::reverse(uplink_samples_);
+    const auto last = std::ranges::find(samples, sample.beam, &UplinkSample::beam);
+    if (last == samples.end() || last->channel != sample.channel) uplink_samples_.push_back(sample);
+  }
+}
+
+/// Keeps the samples that an unsettled epoch can need.
+void UsageAccount::discard_uplink_samples(const std::vector<GrantSpan>& open_grants) {
+  std::vector<UplinkSample> samples;
+  const bool has_traffic = settled_inputs_[uplink_demand_bps] > 0 || !changes_.empty();
+  for (const UplinkSample& sample : uplink_samples_) {
+    const auto has_beam = [&](const GrantSpan& grant) {
+      return sample.beam == std::pair(grant.node, grant.beam);
+    };
+    if (sample.epoch < settled_epoch_) {
+      std::erase_if(samples, [&](const UplinkSample& other) { return other.beam == sample.beam; });
+      if (!has_traffic ||
+          (std::ranges::none_of(grants_, has_beam) && std::ranges::none_of(open_grants, has_beam)))
+        continue;
+    }
+    samples.push_back(sample);
+  }
+  uplink_samples_ = std::move(samples);
 }
 
 void UsageAccount::observe_channel(const terminal::Terminal& terminal, terminal::Radio& radio,
@@ -209,7 +313,7 @@ Epoch UsageAccount::apply_changes() {
 }
 
 std::optional<OutageCause> UsageAccount::update_outage(const Timeline& timeline, bool is_served) {
-  if (settled_inputs_[min_rate_bps] == 0) {
+  if (!has_minimum(settled_inputs_)) {
     outage_cause_ = OutageCause::first_grant;
     return std::nullopt;
   }
@@ -228,7 +332,7 @@ void UsageAccount::report_record(const Settlement& settlement) {
 }
 
 void UsageAccount::select_record(bool has_traffic, const Settlement& settlement) {
-  const bool has_minimum = settled_inputs_[min_rate_bps] > 0;
+  const bool has_minimum = UsageAccount::has_minimum(settled_inputs_);
   if (record_ &&
       (record_->has_minimum() != has_minimum || record_->fleet() != fleets_.front() ||
        record_->outages_size() >= values_per_outage * max_outages_per_record ||
@@ -270,16 +374,25 @@ void UsageAccount::settle_epochs(Epoch end_epoch, const std::vector<GrantSpan>& 
     const Epoch next_epoch =
         std::min({end_epoch, apply_changes(), timeline.find_next_change(settled_epoch_),
                   settlement.calendar.get_next_day_epoch(settled_epoch_)});
-    const std::uint64_t rate_bps = timeline.get_rate_bps(settled_epoch_);
-    const auto delivered_bps = std::min<std::uint64_t>(rate_bps, settled_inputs_[demand_bps]);
+    const std::uint64_t downlink_bps = timeline.get_downlink_rate_bps(settled_epoch_);
+    const std::uint64_t uplink_bps =
+        uplink_samples_.empty() ? 0 : timeline.get_uplink_rate_bps(settled_epoch_);
     const std::optional<OutageCause> cause =
-        update_outage(timeline, rate_bps >= settled_inputs_[min_rate_bps]);
-    select_record(delivered_bps > 0, settlement);
-    if (had_minimum_ || delivered_bps > 0) {
+        update_outage(timeline, downlink_bps >= settled_inputs_[min_downlink_bps] &&
+                                    uplink_bps >= settled_inputs_[min_uplink_bps]);
+    const auto sum_rate = [&](std::uint64_t rate_bps, Input demand) {
+      return std::min<std::uint64_t>(rate_bps, settled_inputs_[demand]) *
+             (next_epoch - settled_epoch_);
+    };
+    const std::uint64_t downlink_sum_bps = sum_rate(downlink_bps, downlink_demand_bps);
+    const std::uint64_t uplink_sum_bps = sum_rate(uplink_bps, uplink_demand_bps);
+    const bool has_traffic = downlink_sum_bps + uplink_sum_bps > 0;
+    select_record(has_traffic, settlement);
+    if (had_minimum_ || has_traffic) {
       if (cause) add_outage(next_epoch, *cause);
       record_->set_end_epoch(next_epoch);
-      record_->set_downlink_rate_sum_bps(record_->downlink_rate_sum_bps() +
-                                         delivered_bps * (next_epoch - settled_epoch_));
+      record_->set_downlink_rate_sum_bps(record_->downlink_rate_sum_bps() + downlink_sum_bps);
+      record_->set_uplink_rate_sum_bps(record_->uplink_rate_sum_bps() + uplink_sum_bps);
       is_record_changed_ = true;
     }
     settled_epoch_ = next_epoch;
@@ -290,11 +403,12 @@ void UsageAccount::settle_epochs(Epoch end_epoch, const std::vector<GrantSpan>& 
   std::erase_if(channel_failures_, [&](const ChannelFailure& failure) {
     return failure.interruption.end_epoch < settled_epoch_;
   });
+  if (!uplink_samples_.empty()) discard_uplink_samples(open_grants);
   if (grants_.size() < grants_.capacity() / 4) grants_.shrink_to_fit();
 }
 
 bool UsageAccount::is_idle() const {
-  return count_pending_changes() == 0 && !had_minimum_ && latest_inputs_[min_rate_bps] == 0;
+  return count_pending_changes() == 0 && !had_minimum_ && !has_minimum(latest_inputs_);
 }
 
 }  // namespace skylease::terminal_host

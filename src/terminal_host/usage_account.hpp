@@ -5,6 +5,7 @@
 
 #include "customer/calendar.hpp"
 #include "customer/usage.pb.h"
+#include "radio/uplink.hpp"
 #include "terminal/radio.hpp"
 #include "terminal/terminal.hpp"
 #include "terminal_host/interruption_log.hpp"
@@ -23,6 +24,16 @@ struct GrantSpan {
   BeamIndex beam = 0;
   Cqi cqi = 0;
   bool is_copy = false;
+  std::vector<UnitRange> ranges;  ///< Only those of a terminal with uplink traffic.
+};
+
+/// A terminal after a review in `epoch`.
+struct TerminalReview {
+  const terminal::Terminal& terminal;
+  DuplexRate demand;
+  const Network& network;
+  terminal::Radio& radio;
+  Epoch epoch = 0;
 };
 
 /// What `UsageAccount::settle_epochs` reads and writes besides the account.
@@ -41,9 +52,10 @@ class UsageAccount {
   /// Begins in `epoch`. If `is_resumed`, an earlier process has served `terminal` until then.
   UsageAccount(const terminal::Terminal& terminal, std::string fleet, Epoch epoch, bool is_resumed);
 
-  void add_grant(const GrantSpan& grant) { grants_.push_back(grant); }
+  GrantSpan make_grant(const terminal::Link& link, Epoch start_epoch, Epoch end_epoch) const;
+  void add_grant(GrantSpan grant) { grants_.push_back(std::move(grant)); }
   /// Call after each review. The terminal has one whenever its channel can have changed.
-  void observe_terminal(const terminal::Terminal& terminal, terminal::Radio& radio, Epoch epoch);
+  void observe_terminal(const TerminalReview& review);
   void change_fleet(std::string fleet, Epoch epoch);
   /// Settles the epochs before `end_epoch`. `open_grants` are those that can still be renewed.
   void settle_epochs(Epoch end_epoch, const std::vector<GrantSpan>& open_grants,
@@ -55,7 +67,15 @@ class UsageAccount {
   bool is_idle() const;
 
  private:
-  enum Input : std::uint8_t { min_rate_bps, demand_bps, is_suspended, is_uncovered, fleet_number };
+  enum Input : std::uint8_t {
+    min_downlink_bps,
+    min_uplink_bps,
+    downlink_demand_bps,
+    uplink_demand_bps,
+    is_suspended,
+    is_uncovered,
+    fleet_number
+  };
   using Inputs = std::array<std::uint32_t, fleet_number + 1>;
 
   struct InputChange {
@@ -71,7 +91,21 @@ class UsageAccount {
     AccessNodeId node{};
   };
 
+  /// The uplink to one beam, from `epoch` until the next sample.
+  struct UplinkSample {
+    Epoch epoch = 0;
+    std::pair<AccessNodeId, BeamIndex> beam;
+    UplinkChannel channel;
+  };
+
   class Timeline;
+
+  static bool has_minimum(const Inputs& inputs) {
+    return inputs[min_downlink_bps] > 0 || inputs[min_uplink_bps] > 0;
+  }
+  void set_minimums(const terminal::Terminal& terminal, Epoch epoch);
+  void observe_uplinks(const TerminalReview& review);
+  void discard_uplink_samples(const std::vector<GrantSpan>& open_grants);
 
   void set_input(Input input, std::uint32_t value, Epoch epoch);
   void observe_channel(const terminal::Terminal& terminal, terminal::Radio& radio, Epoch epoch);
@@ -85,12 +119,14 @@ class UsageAccount {
 
   UserId user_;
   Epoch settled_epoch_;  ///< The first that is not settled.
+  Time demand_time_{};   ///< The last observed `demand_change_time`.
   Inputs latest_inputs_{};
   Inputs settled_inputs_{};
   std::vector<InputChange> changes_;  ///< In order of their epochs.
   std::vector<std::string> fleets_;   ///< The settled one, then those of the pending changes.
   std::vector<GrantSpan> grants_;     ///< Those that have ended.
   std::vector<ChannelFailure> channel_failures_;
+  std::vector<UplinkSample> uplink_samples_;  ///< In order of their epochs.
   /// What began the present outage, or would begin one. Absent while the minimum is served.
   std::optional<customer::OutageCause> outage_cause_;
   bool had_minimum_ = false;  ///< In the last settled epoch.

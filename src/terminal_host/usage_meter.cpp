@@ -58,7 +58,8 @@ void UsageMeter::handle_review(const terminal::Terminal& terminal) {
   UsageAccount* account = find_account(terminal.user);
   if (!account && !terminal.is_admitted() && terminal.links.empty()) return;
   if (!account) account = &open_account(terminal, epoch, /*is_resumed=*/false);
-  account->observe_terminal(terminal, radio_, epoch);
+  account->observe_terminal(
+      {terminal, terminals_.get_demand(terminal.user), network_, radio_, epoch});
   const Epoch end_epoch = epoch - settlement_delay_epochs;
   if (account->count_pending_changes() >= max_pending_change_count &&
       account->get_settled_epoch() + min_settlement_interval_epochs <= end_epoch)
@@ -71,11 +72,11 @@ void UsageMeter::handle_fleet_change(UserId user, const std::string& fleet) {
 }
 
 void UsageMeter::handle_grant(const terminal::Link& link, Epoch start_epoch, Epoch end_epoch) {
-  if (open_grants_) {
-    open_grants_->emplace_back(link, start_epoch, end_epoch);
-  } else if (UsageAccount* const account = find_account(link.grant.user)) {
-    account->add_grant(GrantSpan(link, start_epoch, end_epoch));
-  }
+  UsageAccount* const account = find_account(link.grant.user);
+  if (!account) return;
+  GrantSpan grant = account->make_grant(link, start_epoch, end_epoch);
+  if (open_grants_) return open_grants_->push_back(std::move(grant));
+  account->add_grant(std::move(grant));
 }
 
 void UsageMeter::handle_map(AccessNodeId node, const wire::GrantMap& map) {

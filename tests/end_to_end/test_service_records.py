@@ -36,7 +36,7 @@ def read_csv(client, **arguments):
 
 def test_records_show_a_failure_and_the_bytes_in_every_format(program, tmp_path):
     with start_ring(program, tmp_path) as (cluster, client):
-        ferry = admit_ferry(client, max_links=1)
+        ferry = admit_ferry(client, max_links=1, min_uplink_bps=MIN_RATE_BPS // 4)
         [link] = ferry.wait_until(lambda state: state.granted_rate_bps, TIMEOUT_S).links
         client.inject_fault("kill", link.name, None)
         wait_until(lambda: "access_node_failure" in ferry.get_usage().totals.outage_s_by_cause)
@@ -53,6 +53,7 @@ def test_records_show_a_failure_and_the_bytes_in_every_format(program, tmp_path)
             totals.served_s / (totals.served_s + totals.outage_s))
         assert totals.downlink_bytes == pytest.approx(totals.served_s * BYTES_PER_S,
                                                       abs=BYTES_PER_S)
+        assert totals.uplink_bytes == pytest.approx(totals.downlink_bytes / 4, rel=0.05)
         fleet = client.get_fleet_usage(FLEET)
         assert fleet.totals == totals and fleet.terminals == {ferry.user: totals}
         assert client.get_fleet_usage("other").totals.availability is None

@@ -5,6 +5,7 @@
 #include "checker/measures/outages.hpp"
 #include "checker/records/host_history.hpp"
 #include "checker/records/recorded_run.hpp"
+#include "customer/wire_terms.hpp"
 #include "registry/search_cluster.hpp"
 #include "registry/search_seeds.hpp"
 #include "support/temporary_directory.hpp"
@@ -30,8 +31,19 @@ struct ExpectedUsage {
   EpochSet guaranteed;
   EpochSet lost;
   std::vector<checker::Outage> outages;
-  double byte_count = 0;
 };
+
+double count_bytes(const auto& service_spans, const std::vector<checker::DemandSpan>& demands) {
+  double byte_count = 0;
+  for (const auto& service : service_spans) {
+    for (const checker::DemandSpan& demand : demands) {
+      const Epoch count = std::max<Epoch>(service.epochs.clip_to(demand.epochs).get_length(), 0);
+      byte_count += to_seconds(count * epoch_duration) / 8 *
+                    static_cast<double>(std::min(service.rate_bps, demand.rate_bps));
+    }
+  }
+  return byte_count;
+}
 
 std::vector<Epoch> list_bounds(const EpochSet& epochs) {
   std::vector<Epoch> bounds;
@@ -57,10 +69,13 @@ class UsageSearchTest : public testing::TestWithParam<int> {
   }
 
   void draw_terms(wire::TerminalChange& change) {
-    wire::TerminalTerms& terms = *change.mutable_requested_terms();
-    terms.set_min_rate_bps(128'000 * random.draw_index(5));
-    terms.set_max_links(1 + random.draw_index(max_links_per_user));
-    terms.set_weight(1);
+    ServiceTerms terms;
+    terms.max_links = 1 + random.draw_index(max_links_per_user);
+    ContractRates rates;
+    rates.min_downlink_bps = 128'000 * random.draw_index(5);
+    rates.min_uplink_bps = 100'000 * random.draw_index(3);
+    terms.set_rates(rates, default_uplink_ratio);
+    *change.mutable_requested_terms() = customer::to_wire_terms(terms);
   }
 
   void draw_position(wire::TerminalChange& change) {
@@ -80,6 +95,7 @@ class UsageSearchTest : public testing::TestWithParam<int> {
       draw_position(change);
       draw_terms(change);
       change.set_demand_bps(random.draw_index(3'000'000));
+      if (index % 4 > 0) change.set_uplink_demand_bps(random.draw_index(1'000'000));
       send_change(change);
     }
     cluster.run_until(4s);
@@ -90,7 +106,8 @@ class UsageSearchTest : public testing::TestWithParam<int> {
     wire::TerminalChange change;
     change.set_user(users[random.draw_index(users.size())]);
     const std::uint64_t choice = random.draw_index(10);
-    if (choice < 6) change.set_demand_bps(random.draw_index(3'000'000));
+    if (choice < 2) change.set_uplink_demand_bps(random.draw_index(1'000'000));
+    if (choice >= 2 && choice < 6) change.set_demand_bps(random.draw_index(3'000'000));
     if (choice == 6) draw_position(change);
     if (choice == 7) change.set_releases_admission(true);
     if (choice > 7) draw_terms(change);
@@ -174,16 +191,10 @@ class UsageSearchTest : public testing::TestWithParam<int> {
                                            cursor.read_user_records(user));
       ExpectedUsage expected{timeline.guaranteed, timeline.guaranteed - timeline.served,
                              find_outages(timeline, get_lost_minimum_epochs(timeline))};
-      for (const checker::ServiceSpan& service : timeline.service) {
-        for (const checker::DemandSpan& demand : timeline.demand) {
-          const Epoch count =
-              std::max<Epoch>(service.epochs.clip_to(demand.epochs).get_length(), 0);
-          expected.byte_count += to_seconds(count * epoch_duration) / 8 *
-                                 static_cast<double>(std::min(service.rate_bps, demand.rate_bps));
-        }
-      }
       const usage::TerminalUsage usage = reader.read_terminal(user, host);
-      expected_bytes += expected.byte_count;
+      expected_bytes += count_bytes(timeline.service, timeline.demand);
+      expected_uplink_bytes += count_bytes(timeline.uplink_service, timeline.uplink_demand);
+      recorded_uplink_bytes += static_cast<double>(usage.sum_days().uplink_bytes);
       recorded_bytes += static_cast<double>(usage.sum_days().downlink_bytes);
       compare(usage, expected);
     }
@@ -222,6 +233,12 @@ class UsageSearchTest : public testing::TestWithParam<int> {
                 list_bounds(expected.guaranteed).size() + 1 + ambiguous.get_length());
   }
 
+  void expect_equal_bytes() const {
+    EXPECT_NEAR(recorded_bytes, expected_bytes, 0.001 * expected_bytes);
+    EXPECT_NEAR(recorded_uplink_bytes, expected_uplink_bytes, 0.001 * expected_uplink_bytes);
+    EXPECT_GT(expected_uplink_bytes, 0);
+  }
+
   Random random{static_cast<std::uint64_t>(GetParam())};
   SearchCluster cluster{random, /*has_lossy_relay=*/false, fades};
   TemporaryDirectory directory;
@@ -231,6 +248,8 @@ class UsageSearchTest : public testing::TestWithParam<int> {
   std::map<NodeAddress, std::uint64_t> batch_numbers;
   double expected_bytes = 0;
   double recorded_bytes = 0;
+  double expected_uplink_bytes = 0;
+  double recorded_uplink_bytes = 0;
 };
 
 TEST_P(UsageSearchTest, RecordsAgreeWithTheCheckerUnderNetworkFaults) {
@@ -253,13 +272,14 @@ TEST_P(UsageSearchTest, RecordsAgreeWithTheCheckerUnderNetworkFaults) {
       }
     }
   });
-  EXPECT_NEAR(recorded_bytes, expected_bytes, 0.001 * expected_bytes);
+  expect_equal_bytes();
   EXPECT_THAT(causes[checker::OutageCause::access_node_failure],
               testing::IsSubsetOf({OutageCause::access_node_failure}));
   EXPECT_THAT(causes[checker::OutageCause::gateway_loss],
               testing::IsSubsetOf({OutageCause::gateway_loss}));
   EXPECT_THAT(causes[checker::OutageCause::fade], testing::IsSubsetOf({OutageCause::fade}));
   EXPECT_FALSE(causes.empty());
+  RecordProperty("uplink_error", std::to_string(recorded_uplink_bytes / expected_uplink_bytes - 1));
   RecordProperty("byte_error", std::to_string(recorded_bytes / expected_bytes - 1));
 }
 
@@ -269,7 +289,7 @@ TEST_P(UsageSearchTest, RecordsAgreeWithTheCheckerAcrossPlannedTakeovers) {
   });
   compare_users(
       [this](const auto& usage, const auto& expected) { expect_agreement(usage, expected); });
-  EXPECT_NEAR(recorded_bytes, expected_bytes, 0.001 * expected_bytes);
+  expect_equal_bytes();
 }
 
 TEST_P(UsageSearchTest, FailedInstanceNeitherAddsServiceNorHidesAnOutage) {
