@@ -48,3 +48,16 @@ These were traced and not changed:
 - In 9700689, a granted claim was never shown by a map, and the terminal waited 700 ms. The radio lost 2%, and a `full` notice is sent once.
 - In `several` 9400496, the leader is cut, and its successor is cut from a cell 0.1 s after its election. The second handover comes 1.45 s later.
 - A node cuts floors once any epoch that its map can renew lacks a lease (`backhaul` 471, 594). Shorter renewals would save up to two of the lost epochs, but not the violation.
+- In 9700350, an idle user's link was removed during a pause of 102 ms, and its demand began just afterwards. A terminal remembers a short interruption only for links that it still holds, so it claimed no first unit.
+- In `single` 9800023, a host crashed 19 ms after a minimum rose, and claimed the old floor after its restart.
+
+## Searches
+
+| Program | `no-fault` | `single` | `several` |
+|---|---|---|---|
+| 96d8c974, from 9700000 | 0 of 300 | 3 of 300 | 9 of 600 |
+| 28c99c20, from 9700000 | Not run | Not run | 2 of 300 |
+| d091cb88, with the first three corrections, from 9700300 | Not run | 1 of 400 | 3 of 400 |
+| 36b0b4ff, from 9800000 | 1 of 300 | 2 of 300 | 4 of 300 |
+
+These samples show no significant change of the rate. No single mechanism accounts for most of what remains.
