@@ -87,7 +87,8 @@ Iquitos and Kisangani alone, simulated for 42 s with seed 11, with four kills of
 The full size, simulated with seed 11 and 17%, lost 1,201 epochs, or **7.9 per million**, with 403.9 Gbit/s, a 5th percentile of 148.3 kbit/s, and no violation. Cell failures cost nothing. Three satellites over Iquitos and Kisangani cost
 839 epochs, four over Europe about 260, tunnels 61 and fades 25. The worst tile, near Kaiserslautern, had 99.965%: 8 of its 22,800 epochs.
 
-Each point of the share costs about 1.6 kbit/s of the 5th percentile, so the default is now 15%.
+Each point of the share costs about 1.6 kbit/s of the 5th percentile, so the default is now 15%. With it and the fresh seed 52, the simulation lost **9.0 per million**, with 403.5 Gbit/s,
+151.3 kbit/s, a worst tile of 99.978%, and no violation. These are two single simulations. The real runs of 60afa31b had less traffic and a lower 5th percentile than either.
 
 ## What is left
 
