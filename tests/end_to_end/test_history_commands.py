@@ -28,7 +28,7 @@ arrival_s = [0, 1]
 start_s = 14
 end_s = 17
 area = { lat_deg = 44, lon_deg = -12, radius_km = 150 }
-loss_db = 8
+loss_db = 12
 """
 MEASURED_EPOCHS = range(50, 200)
 
