@@ -47,6 +47,9 @@ std::string generate_class_scenario(std::string_view class_name, std::uint64_t s
   }
   if (class_name == "payloads")
     return add_random_payloads(generate_small_scenario(seed, max_fault_count), seed);
+  if (class_name == "payloads-uplink")
+    return add_random_payloads(generate_small_scenario(seed, max_fault_count), seed,
+                               /*has_uplink=*/true);
   if (class_name == "payloads-single") {
     return add_random_payloads(
         generate_realistic_scenario(seed, FaultMode::single, max_fault_count), seed);
@@ -121,7 +124,7 @@ void add_options(CLI::App& app, Arguments& arguments) {
           ->delimiter(',')
           ->check(CLI::IsMember({"small", "low-limits", "clocks", "no-fault", "single", "several",
                                  "starved", "dense", "backhaul", "backhaul-single", "payloads",
-                                 "payloads-single", "uplink", "uplink-single"}));
+                                 "payloads-single", "payloads-uplink", "uplink", "uplink-single"}));
   app.add_option("--seed", arguments.first_seed, "First seed");
   CLI::Option* count_option =
       app.add_option("--count", arguments.seed_count, "Number of seeds per class")

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <array>
+#include <regex>
 
 #include "core/resources.hpp"
 #include "fault_search/backhaul_generator.hpp"
 #include "fault_search/scenario_writer.hpp"
+#include "fault_search/uplink_generator.hpp"
 
 namespace skylease::fault_search {
 namespace {
@@ -42,6 +44,17 @@ class PayloadGenerator : ScenarioWriter {
     return text_;
   }
 
+  /// Follows `extend_scenario`.
+  std::string add_uplink_keys() {
+    add_to_entries("[[payloads]]\n", [&] {
+      add_line("uplink_bandwidth_mhz = {:.1f}", draw_log_uniform(10, 400));
+      add_uniform("uplink_zenith_snr_db", 8, 25);
+    });
+    for (const std::string_view name_line : {"name = \"s\"\n", "name = \"t\"\n"})
+      add_to_entries(name_line, [&] { add_uniform("transmit_gain_db", -10, 8); });
+    return text_;
+  }
+
  private:
   /// Minimizing removes the lines after a fault, so new sections precede the shells.
   void insert_before_shells(const std::string& sections) {
@@ -67,8 +80,13 @@ class PayloadGenerator : ScenarioWriter {
 
 }  // namespace
 
-std::string add_random_payloads(const std::string& toml, std::uint64_t seed) {
-  return PayloadGenerator(seed).extend_scenario(toml, seed);
+std::string add_random_payloads(const std::string& toml, std::uint64_t seed, bool has_uplink) {
+  PayloadGenerator generator(seed);
+  if (!has_uplink) return generator.extend_scenario(toml, seed);
+  // That function's terminal type would give a population two.
+  static const std::regex type_line("terminal_type = .*\n");
+  generator.extend_scenario(std::regex_replace(add_uplink_terms(toml, seed), type_line, ""), seed);
+  return generator.add_uplink_keys();
 }
 
 }  // namespace skylease::fault_search
