@@ -44,3 +44,41 @@ so the published 96 Gbit/s of a Starlink V2 Mini needs several per beam.
 
 - Terminal hosts on real processes read an excerpt of the scenario that lacked the types, and refused to start. The simulator shares one scenario, so no search showed it.
 - The registry cleared a whole `TerminalCreation` before logging it, which dropped the type. The end-to-end test found it.
+- The independent checker's planted runs lacked the new column `beam_count`, which broke their tests for 15 minutes.
+
+## Admissions
+
+Minimums of 5 Mbit/s in one tile under two shells of 300 satellites, from `skylease capacity --optimum --horizon-h 2`:
+
+| Payloads of the two shells | Admitted | Optimum |
+|---|---|---|
+| Default | 356 | 413 |
+| 1 by 16, 250 MHz, 14.5 dB; terminals with 3 dB | 722 | 827 |
+| 8 by 8, 500 MHz, 28 dB; terminals with -6 dB | 741 | 940 |
+| One of each of these two; default terminals | 627 | 717 |
+| 10 MHz, and the 8 by 8 | 320 | 402 |
+
+Over a radius of 200 km, the last row admits 1,319 against an optimum of 1,182. Wrong guess: that the forecast misses the tight instants of a mixed sky. The wide shell alone shows the same, 1,199 against 1,029.
+That optimum keeps the population's distribution, while admission control refuses the crowded tiles first; the optimum of any distribution is 2,335.
+
+## Search
+
+| Class | First seed | Runs | Failed |
+|---|---|---|---|
+| `payloads`, first generator | 1 and 1000 | 560 | 6 |
+| `payloads` | 100000 | 1,000 | 9 |
+| `payloads-single` | 200000 | 40 | 0 |
+| `payloads-uplink` | 300000 | 240 | 2 |
+
+Every failing seed has gateway limits, as about half of all seeds do, so the rate equals that of the class `backhaul`. The first generator kept that class's lowest limit of 2 Mbit/s, which is 10 units at 376 MHz,
+and one seed could not give 214 users a turn within a second. The lowest limit is now 50 units of the widest bandwidth, as `backhaul` intends.
+
+Three of the nine are stored in `known_failures/`. Three changes were tried on replays of the nine, of which eight still failed on the later code. None was kept:
+
+| Change | Still failing |
+|---|---|
+| A new floor always needs all ten epochs leased | 7 |
+| A link keeps its units as a floor if the next map's budget carries them | 7 |
+| No copy starts while a floor waits for its rate | 8 |
+
+So few replays cannot tell that from chance. What stands in the way: a node cannot tell a lease for floors from one for shares before the last two epochs, and any share or copy can carry a minimum by chance.
