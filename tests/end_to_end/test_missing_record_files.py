@@ -12,6 +12,12 @@ def list_reasons(cluster):
     return [reason for reason in reasons if "no record file" in reason]
 
 
+def remove_access_node_files(segment):
+    """The small files of other roles are in the same pack, so they are removed too."""
+    for path in [*segment.glob("history/access-node-*"), segment / "history/packed.records"]:
+        path.unlink()
+
+
 def test_node_that_was_paused_at_the_rotation_needs_no_new_file(program, tmp_path):
     with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
         cluster.start_cluster("--segment-s", 600)
@@ -22,8 +28,7 @@ def test_node_that_was_paused_at_the_rotation_needs_no_new_file(program, tmp_pat
         cluster.wait_until_time(cluster.get_status()["time_s"] + 2)
         cluster.wait_until_healthy()
     # Earlier programs gave a paused node no file.
-    for path in cluster.directory.glob("segments/00000002/history/access-node-*"):
-        path.unlink()
+    remove_access_node_files(cluster.directory / "segments/00000002")
     assert list_reasons(cluster) == []
 
 
@@ -35,7 +40,5 @@ def test_segment_without_access_node_files_is_invalid(program, tmp_path):
         cluster.wait_until_time(cluster.get_status()["time_s"] + 8)
 
     assert list_reasons(cluster) == [], "a dead node needs no file"
-    segment = sorted(cluster.directory.glob("segments/*"))[-3]
-    for path in segment.glob("history/access-node-*"):
-        path.unlink()
+    remove_access_node_files(sorted(cluster.directory.glob("segments/*"))[-3])
     assert len(list_reasons(cluster)) == 1
