@@ -81,3 +81,6 @@ So the nodes got 122 of the 200 cores, and spent them on a fifth of the users. T
 
 The registry reached term 145, so best effort was admitted while minimums were not.
 My guess that the burst of 2 million arrivals per second was the cause was wrong: a fifth of that rate collapsed within 10 s too.
+
+**The next question:** the forwarders now have a niceness of -20, the registry has a higher priority and longer timeouts, retries back off, and leaders open fewer sessions.
+Does that end the collapse on 200 cores? If not, do 400 pass? One machine has no forwarder beside 1,600 nodes and no tunnel, so it cannot tell.
