@@ -149,11 +149,11 @@ void Announcer::enqueue_map(HostSession& session, Epoch epoch, std::span<const G
   };
 
   if (no_gateway) ++no_gateway_map_count_;
-  for (const GrantChange& change : changes) {
+  visit_prefetched(placement_, changes, &GrantChange::user, [&](const GrantChange& change) {
     if (byte_count >= row_budget_bytes) enqueue_part();
     if (!change.new_region) {
       byte_count += append_row(*part.mutable_removed_users(), change.user);
-      continue;
+      return;
     }
     const Grant grant = placement_.get_grant(change.user);
     byte_count += append_grant(*part.mutable_grants(), grant);
@@ -165,7 +165,7 @@ void Announcer::enqueue_map(HostSession& session, Epoch epoch, std::span<const G
     add_term(grant.region);
     ++grant_count_;
     range_count_ += grant.ranges.size();
-  }
+  });
   for (const GroupGrant& group : groups) {
     const std::size_t row_bytes = group.row.ByteSizeLong() + max_field_overhead_bytes;
     if (byte_count + row_bytes > row_budget_bytes) enqueue_part();

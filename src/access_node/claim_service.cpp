@@ -51,7 +51,7 @@ bool ClaimService::handle_request(TerminalHostId host, const wire::ClaimRequest&
 
   std::vector<ClaimResult> results;
   BeamMask beam_mask = request.beam_mask();
-  for (const Claim& claim : decoded->claims) {
+  visit_prefetched(links_, decoded->claims, &Claim::user, [&](const Claim& claim) {
     const std::optional<Rank> rank = authorize_claim(claim, decoded->tokens, status);
     const ClaimOutcome outcome = rank
                                      ? links_.apply_claim(claim, *rank, get_last_mapped_epoch(sent))
@@ -62,7 +62,7 @@ bool ClaimService::handle_request(TerminalHostId host, const wire::ClaimRequest&
     if (outcome != ClaimOutcome::granted || !claim.floor.is_empty()) {
       results.push_back({claim.user, outcome});
     }
-  }
+  });
   const auto beam_count = static_cast<BeamIndex>(self_.network.get_beam_count(self_.id));
   for (BeamIndex beam = 0; beam < beam_count; ++beam) {
     // After a pause, the overdue map can show a waiter that it still has a floor.

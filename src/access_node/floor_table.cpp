@@ -1,6 +1,7 @@
 #include "access_node/floor_table.hpp"
 
 #include <algorithm>
+#include <array>
 #include <boost/container/small_vector.hpp>
 #include <ranges>
 
@@ -23,7 +24,7 @@ FloorTable::Entry FloorTable::get_entry(UserId user) const {
   return found == entries_.end() ? Entry{} : found->second;
 }
 
-void FloorTable::count_entry(const Entry& entry, int sign) {
+void FloorTable::count_entry(const Entry& entry, int sign, bool updates_ranks) {
   const auto count_beam = [&](BeamIndex index) {
     const int unit_count = get_entry_units(entry, index);
     if (unit_count == 0) return;
@@ -31,10 +32,10 @@ void FloorTable::count_entry(const Entry& entry, int sign) {
     beam.unit_count += sign * unit_count;
     beam.held_unit_count += sign * entry.held.get_units_on_beam(index);
     if (sign > 0) {
-      beam.units_by_rank.emplace(entry.rank, unit_count);
+      if (updates_ranks) beam.units_by_rank.emplace(entry.rank, unit_count);
       if (entry.is_guaranteed) beam.guaranteed_ranks.insert(entry.rank);
     } else {
-      beam.units_by_rank.erase(entry.rank);
+      if (updates_ranks) beam.units_by_rank.erase(entry.rank);
       beam.guaranteed_ranks.erase(entry.rank);
     }
   };
@@ -45,8 +46,17 @@ void FloorTable::count_entry(const Entry& entry, int sign) {
 }
 
 void FloorTable::write_entry(UserId user, const Entry& entry) {
-  count_entry(get_entry(user), -1);
-  count_entry(entry, 1);
+  const Entry previous = get_entry(user);
+  const auto changes_units = [&](BeamIndex beam) {
+    return get_entry_units(previous, beam) != get_entry_units(entry, beam);
+  };
+  const bool updates_ranks =
+      previous.rank != entry.rank ||
+      std::ranges::any_of(std::array{previous.held.beam, previous.requested.beam, entry.held.beam,
+                                     entry.requested.beam},
+                          changes_units);
+  count_entry(previous, -1, updates_ranks);
+  count_entry(entry, 1, updates_ranks);
   if (entry.held.is_empty() && entry.requested.is_empty()) {
     entries_.erase(user);
   } else {

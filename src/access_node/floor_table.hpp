@@ -1,13 +1,14 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
-#include <map>
 #include <optional>
 #include <set>
 #include <vector>
 
 #include "access_node/floor_rates.hpp"
+#include "access_node/lookup_prefetch.hpp"
 #include "access_node/placement.hpp"
 #include "access_node/rate_limiter.hpp"
 #include "core/floor.hpp"
@@ -81,6 +82,7 @@ class FloorTable {
   /// Absent before `set_backhaul`.
   const std::optional<FloorRates>& get_rates() const { return rates_; }
 
+  void prefetch_users(std::span<const UserId> users) const { prefetch_entries(entries_, users); }
   /// Returns an empty entry for a link without floors.
   Entry get_entry(UserId user) const;
   /// Returns the users whose entries were written since the last call.
@@ -101,14 +103,15 @@ class FloorTable {
 
  private:
   struct Beam {
-    std::map<Rank, int> units_by_rank;  ///< Held or requested, whichever is more.
-    int unit_count = 0;                 ///< The sum of those.
+    /// Held or requested, whichever is more. Contiguous, because each query for room reads all.
+    boost::container::flat_map<Rank, int> units_by_rank;
+    int unit_count = 0;  ///< The sum of those.
     int held_unit_count = 0;
     std::set<Rank> guaranteed_ranks;
     bool has_preemption = false;
 
     /// Only the floors below it can be preempted, because preemption goes by rank.
-    std::map<Rank, int>::const_iterator find_lowest_guarantee() const {
+    auto find_lowest_guarantee() const {
       return guaranteed_ranks.empty() ? units_by_rank.end()
                                       : units_by_rank.find(*guaranteed_ranks.begin());
     }
@@ -122,7 +125,7 @@ class FloorTable {
 
   void grant_request(UserId user);
   void end_guarantees();
-  void count_entry(const Entry& entry, int sign);
+  void count_entry(const Entry& entry, int sign, bool updates_ranks);
   void write_entry(UserId user, const Entry& entry);
   std::vector<Cut> list_cuts(BeamIndex beam, bool includes_requests) const;
   /// Returns false if no request is among `cuts`.

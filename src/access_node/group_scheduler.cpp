@@ -109,14 +109,14 @@ std::vector<GroupGrant> GroupScheduler::take_grants(std::span<const GrantChange>
     if (turn.is_repeat) beam->reserve_repeat();
   }
   std::vector<GroupGrant> grants;
-  for (const Turn& turn : turns) {
+  visit_prefetched(placement, turns, &Turn::user, [&](const Turn& turn) {
     const std::optional<RegionId> region = placement.find_standby_region(turn.user);
-    if (!region) continue;
+    if (!region) return;
     reschedule_turn(
         turn, !std::ranges::binary_search(changes, turn.user, {}, &GrantChange::user) &&
                   beams[turn.beam]->try_grant(self_.network.get_terminal_host(turn.user), *region,
                                               turn.user, turn.beam, turn.is_repeat, grants));
-  }
+  });
   repeat_index_ = (repeat_index_ + 1) % repeats_.size();
   return grants;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "access_node/lookup_prefetch.hpp"
 #include "core/hash_tables.hpp"
 
 namespace skylease::access_node {
@@ -11,6 +12,10 @@ const LeaseTable::RegionLeases& LeaseTable::get_region(RegionId region) const {
   static const RegionLeases no_leases;
   const auto entry = regions_.find(region);
   return entry == regions_.end() ? no_leases : entry->second;
+}
+
+void LeaseTable::prefetch_users(std::span<const UserId> users) const {
+  for (const auto& [region, table] : regions_) prefetch_entries(table.leases, users);
 }
 
 const Lease* LeaseTable::find_lease(RegionId region, UserId user) const {
@@ -25,8 +30,11 @@ std::uint64_t LeaseTable::compute_digest(RegionId region, const DecodedPlan& pla
     return lease ? hash_lease({user, *lease}) : 0;
   };
   std::uint64_t digest = get_region(region).digest;
+  prefetch_users(plan.removed_users);
   for (const UserId user : plan.removed_users) digest -= hash_stored_lease(user);
-  for (const UserLease& row : plan.leases) digest += hash_lease(row) - hash_stored_lease(row.user);
+  visit_prefetched(*this, plan.leases, &UserLease::user, [&](const UserLease& row) {
+    digest += hash_lease(row) - hash_stored_lease(row.user);
+  });
   return digest;
 }
 

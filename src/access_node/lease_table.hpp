@@ -3,6 +3,7 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "access_node/floor_table.hpp"
@@ -32,6 +33,7 @@ class LeaseTable {
   /// During a transfer two regions lease one link. The lease in force is the one with `held_floor`,
   /// or else one with a floor, one with units, or the one written last. It is never tentative.
   std::optional<RegionLease> find_lease_in_force(UserId user, Floor held_floor) const;
+  void prefetch_users(std::span<const UserId> users) const;
   /// Returns null if `region` has no lease for `user`.
   const Lease* find_lease(RegionId region, UserId user) const;
   /// Returns the leases in ascending order of users.

@@ -50,7 +50,8 @@ std::optional<std::vector<UserId>> LinkTable::apply_plan(RegionId region, const 
                                                          bool starts_session) {
   if (!leases_.apply_plan(region, plan, starts_session)) return std::nullopt;
   for (const UserId user : plan.removed_users) follow_plan(user);
-  for (const UserLease& row : plan.leases) follow_plan(row.user);
+  visit_prefetched(*this, plan.leases, &UserLease::user,
+                   [&](const UserLease& row) { follow_plan(row.user); });
   std::vector<UserId> unmet_users;
   for (const auto& [user, lease] : plan.leases) {
     if (lease.tentative && !leases_.reserve_admission(region, user, floors_)) {
@@ -58,6 +59,13 @@ std::optional<std::vector<UserId>> LinkTable::apply_plan(RegionId region, const 
     }
   }
   return unmet_users;
+}
+
+void LinkTable::prefetch_users(std::span<const UserId> users) const {
+  leases_.prefetch_users(users);
+  floors_.prefetch_users(users);
+  placement_.prefetch_users(users);
+  prefetch_entries(states_, users);
 }
 
 bool LinkTable::is_revoked(UserId user, Floor terms) const {
@@ -278,10 +286,10 @@ void LinkTable::update_links() {
   std::ranges::copy(floors_.take_updated_users(), std::back_inserter(users));
   std::ranges::sort(users);
   users.erase(std::unique(users.begin(), users.end()), users.end());
-  for (const UserId user : users) {
+  visit_prefetched(*this, users, std::identity{}, [&](UserId user) {
     const std::optional<LinkShare> share = resolve_link(user);
     placement_.set_link(user, limiter_ ? limiter_->set_link(user, share) : share);
-  }
+  });
 }
 
 void LinkTable::mark_preempted(std::span<const UserId> users) {

@@ -31,6 +31,8 @@ class LinkTable {
   void expire_region(RegionId region);
   /// `claim` is authorized, and was sent in `epoch`.
   ClaimOutcome apply_claim(const Claim& claim, const Rank& rank, Epoch epoch);
+  /// A hint that claims or changes of `users` follow.
+  void prefetch_users(std::span<const UserId> users) const;
   /// Notes that a suspended minimum could use `beam`.
   void note_waiter(BeamIndex beam) { placement_.note_waiter(beam); }
   /// Makes the floors of the users for which `is_silent` holds yield to all confirmed ones.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/hash_tables.hpp"
+#include "core/prefetch.hpp"
 #include "core/timing.hpp"
 
 namespace skylease::access_node {
@@ -16,6 +17,9 @@ std::uint16_t limit_to_beam(int unit_count) { return std::min(unit_count, units_
 void Placement::begin_epoch(std::uint8_t max_renewal_epochs) {
   ++epoch_;
   max_renewal_epochs_ = max_renewal_epochs;
+  for (const std::unique_ptr<Beam>& beam : beams_) {
+    if (beam) prefetch_object(*beam);
+  }
   for (std::unique_ptr<Beam>& beam : beams_) {
     if (!beam) continue;
     beam->allocator.begin_epoch(epoch_);
@@ -55,11 +59,6 @@ Epoch Placement::get_preemption_delay(BeamIndex beam) const {
   return std::max<Epoch>(beams_[beam]->contention_start + quarantine_epochs - (epoch_ + 1), 0);
 }
 
-bool Placement::has_contended_beam() const {
-  return std::ranges::any_of(beams_,
-                             [](const auto& beam) { return beam && beam->limits.is_contended; });
-}
-
 bool Placement::is_reassignable(BeamIndex beam) const {
   // A terminal that waits for the last epoch must learn in time that the contention ends.
   return beams_[beam] && epoch_ + claim_lead_epochs < beams_[beam]->contention_end &&
@@ -76,6 +75,8 @@ std::vector<GrantChange> Placement::place_links(const PlanLevelGetter& get_plan_
       changes_.push_back({user, region, region});
     }
   }
+  has_contended_beam_ = std::ranges::any_of(
+      beams_, [](const auto& beam) { return beam && beam->limits.is_contended; });
   shrink_if_sparse(links_);
   return take_changes();
 }

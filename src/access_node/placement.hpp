@@ -10,6 +10,7 @@
 
 #include "access_node/beam_allocator.hpp"
 #include "access_node/link_share.hpp"
+#include "access_node/lookup_prefetch.hpp"
 #include "topology/payload.hpp"
 
 namespace skylease::access_node {
@@ -51,7 +52,7 @@ class Placement {
   bool is_contended(BeamIndex beam) const {
     return beams_[beam] && beams_[beam]->limits.is_contended;
   }
-  bool has_contended_beam() const;
+  bool has_contended_beam() const { return has_contended_beam_; }
   bool has_waiters() const { return epoch_ < waiting_end_; }
   void note_waiter(BeamIndex beam);
   bool has_waiters(BeamIndex beam) const {
@@ -68,6 +69,7 @@ class Placement {
   /// Returns the region of the link of `user`, if that link exists and has no share.
   std::optional<RegionId> find_standby_region(UserId user) const;
 
+  void prefetch_users(std::span<const UserId> users) const { prefetch_entries(links_, users); }
   /// `user` has a link.
   Grant get_grant(UserId user) const;
   std::uint8_t get_renewal_epochs(UserId user) const { return links_.at(user).renewal_epochs; }
@@ -130,6 +132,7 @@ class Placement {
   Tunables tunables_;
   Epoch waiting_end_ = 0;  ///< The latest of all beams.
   Epoch epoch_ = 0;
+  bool has_contended_beam_ = false;  ///< Each wake-up reads it, and would otherwise load all beams.
   std::uint8_t max_renewal_epochs_ = UINT8_MAX;
   std::vector<std::unique_ptr<Beam>> beams_;
   std::vector<int> turn_units_;
