@@ -1,5 +1,6 @@
 #include "controller/downlink_queue.hpp"
 
+#include "core/timing.hpp"
 #include "protocol/answers.hpp"
 
 namespace skylease::controller {
@@ -21,9 +22,7 @@ void DownlinkQueue::add_answer(AccessNodeId node, const Answer& answer) {
   find_pending(node, environment_.network.get_terminal_host(answer.user)).answers.push_back(answer);
 }
 
-void DownlinkQueue::flush_messages(
-    const Backlog& backlog,
-    const std::function<void(AccessNodeId, const wire::Message&)>& send_message) {
+void DownlinkQueue::flush_messages(const Backlog& backlog, const MessageSender& send_message) {
   // Without answers, the memory of a burst is released.
   if (indexes_.empty()) {
     pending_ = std::vector<Pending>();
@@ -36,6 +35,11 @@ void DownlinkQueue::flush_messages(
   for (Pending& pending : used) {
     message.set_assignment(pending.assignment);
     std::size_t byte_count = pending.assignment > 0 ? sizeof(Assignment) : 0;
+    // A routine receipt can wait for the node's next maps without causing a timeout.
+    static_assert(max_round_trip + epoch_duration < min_receipt_timeout);
+    const bool is_deferrable = !std::exchange(pending.is_urgent, false) &&
+                               pending.assignment == 0 && pending.answers.empty() &&
+                               backlog.total < epoch_duration;
     const auto send_if_above = [&](std::size_t limit_bytes) {
       if (byte_count <= limit_bytes) return;
       downlink.set_region(to_index(environment_.region));
@@ -43,7 +47,7 @@ void DownlinkQueue::flush_messages(
       downlink.set_terminal_host(to_index(pending.key.second));
       downlink.set_backlog_ms(backlog.total / 1ms);
       downlink.set_request_backlog_ms(backlog.requests / 1ms);
-      send_message(pending.key.first, message);
+      send_message(pending.key.first, message, is_deferrable);
       downlink.Clear();
       byte_count = 0;
     };

@@ -16,6 +16,8 @@ struct Backlog {
 
 class DownlinkQueue {
  public:
+  using MessageSender = std::function<void(AccessNodeId, const wire::Message&, bool is_deferrable)>;
+
   explicit DownlinkQueue(const Environment& environment) : environment_(environment) {}
 
   /// `observer` is called for each added answer.
@@ -28,8 +30,11 @@ class DownlinkQueue {
   }
   void add_receipt(AccessNodeId node, TerminalHostId host, std::uint64_t batch_id);
   void add_answer(AccessNodeId node, const Answer& answer);
-  void flush_messages(const Backlog& backlog,
-                      const std::function<void(AccessNodeId, const wire::Message&)>& send_message);
+  /// Makes the next receipts for `host` wake `node`, as answers do.
+  void mark_urgent(AccessNodeId node, TerminalHostId host) {
+    find_pending(node, host).is_urgent = true;
+  }
+  void flush_messages(const Backlog& backlog, const MessageSender& send_message);
 
  private:
   using Key = std::pair<AccessNodeId, TerminalHostId>;
@@ -37,6 +42,7 @@ class DownlinkQueue {
   struct Pending {
     Key key;
     Assignment assignment = 0;
+    bool is_urgent = false;
     std::vector<std::uint64_t> batch_ids;
     std::vector<Answer> answers;
   };

@@ -249,9 +249,11 @@ void Leadership::flush_downlinks() {
   const Time now = environment_.get_time();
   if (postpones_repeats && now < last_downlink_time_ + burst_downlink_interval) return;
   last_downlink_time_ = now;
-  downlinks_.flush_messages(backlog, [&](AccessNodeId node, const wire::Message& message) {
-    if (const NodeSession* session = sessions_.find_session(node)) session->send_message(message);
-  });
+  downlinks_.flush_messages(
+      backlog, [&](AccessNodeId node, const wire::Message& message, bool is_deferrable) {
+        if (const NodeSession* session = sessions_.find_session(node))
+          session->send_message(message, is_deferrable);
+      });
 }
 
 bool Leadership::can_admit() const {

@@ -323,7 +323,7 @@ void NodeSession::send_segments(bool acknowledge) {
       send_on_two_paths(message);
       uses_two_paths = get_backoff_factor(environment_.network, environment_.get_limits()) == 1;
     } else {
-      environment_.send_to_node(node_, gateway_, message, can_defer_segment());
+      send_message(message, can_defer_segment());
     }
   }
 }
@@ -337,8 +337,8 @@ bool NodeSession::can_defer_segment() const {
          });
 }
 
-void NodeSession::send_message(const wire::Message& message) const {
-  environment_.send_to_node(node_, gateway_, message);
+void NodeSession::send_message(const wire::Message& message, bool is_deferrable) const {
+  environment_.send_to_node(node_, gateway_, message, is_deferrable);
 }
 
 void NodeSession::send_on_two_paths(const wire::Message& message) {

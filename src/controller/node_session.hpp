@@ -36,7 +36,7 @@ class NodeSession {
   void duplicate_next_plan();
   /// True if the access node needs the next segment only for its next maps.
   bool can_defer_segment() const;
-  void send_message(const wire::Message& message) const;
+  void send_message(const wire::Message& message, bool is_deferrable = false) const;
 
   bool is_responsive(Time now) const;
   /// Returns when a plan was last acknowledged only after the node counted as unresponsive.

@@ -37,6 +37,7 @@ bool UplinkIntake::handle_uplink(AccessNodeId node, const wire::Uplink& uplink,
     downlinks_.add_assignment(node, source.host, assignments_.get_assignment(source.host));
     return true;
   }
+  if (uplink.urgent()) downlinks_.mark_urgent(node, source.host);
   if (users_loaded_) {
     if (outline.requests().empty()) return apply_batch(source, uplink.batch(), false);
     if (!apply_only_reports(source, outline)) return false;
