@@ -58,10 +58,13 @@ void ReviewQueue::schedule_link_check(const Terminal& terminal, Time now) {
 }
 
 void ReviewQueue::enqueue_due_users(Time now) {
-  while (const auto index = deadline_timers_.pop_expired(now))
-    enqueue_user(*index, ReviewClass::deadline);
-  while (const auto index = routine_timers_.pop_expired(now))
-    enqueue_user(*index, ReviewClass::routine);
+  const auto enqueue_expired = [&](TimerWheel& timers, ReviewClass review_class) {
+    timers.advance_ticks(now);
+    for (const std::uint32_t index : timers.get_backlog()) prefetch_user(users_.get_user(index));
+    while (const auto index = timers.pop_expired(now)) enqueue_user(*index, review_class);
+  };
+  enqueue_expired(deadline_timers_, ReviewClass::deadline);
+  enqueue_expired(routine_timers_, ReviewClass::routine);
 }
 
 ReviewClass ReviewQueue::choose_class() {

@@ -73,6 +73,7 @@ class ReviewQueue {
   std::vector<UserId> take_unretained_users() { return std::exchange(unretained_users_, {}); }
 
   void prefetch_user(UserId user) const {
+    prefetch_object(states_[users_.get_index(user)]);
     deadline_timers_.prefetch_timer(users_.get_index(user));
     routine_timers_.prefetch_timer(users_.get_index(user));
   }

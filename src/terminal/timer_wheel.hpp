@@ -29,19 +29,21 @@ class TimerWheel {
   void schedule_timer(std::uint32_t index, Time deadline);
   /// Unsets the timer, which must not have expired.
   void cancel_timer(std::uint32_t index);
+  /// Adds the timers that are due by `now` to the backlog.
+  void advance_ticks(Time now);
   /// Clears and returns the timer that expired first.
   std::optional<std::uint32_t> pop_expired(Time now);
 
-  void prefetch_timer(std::uint32_t index) const { prefetch_object(deadline_ticks_[index]); }
+  void prefetch_timer(std::uint32_t index) const { prefetch_object(timer_slots_[index]); }
+  const std::deque<std::uint32_t>& get_backlog() const { return expired_; }
   bool has_backlog() const { return !expired_.empty(); }
   Time get_next_tick() const { return (tick_ + 1) * tick_duration; }
 
  private:
-  std::vector<std::uint32_t>& get_slot(std::int64_t tick);
-
   std::int64_t tick_;
-  std::vector<std::int64_t> deadline_ticks_;
-  /// An entry is obsolete if its tick is not the one in `deadline_ticks_`.
+  /// The slot of each timer. Two bytes each keep the array within a few pages.
+  std::vector<std::uint16_t> timer_slots_;
+  /// An entry is obsolete if its slot is not the one in `timer_slots_`.
   std::vector<std::vector<std::uint32_t>> slots_;
   std::deque<std::uint32_t> expired_;
 };
