@@ -105,7 +105,7 @@ void RecoveryQueue::expire_turns() {
       state.phase = TurnPhase::awaits_repeat;
       turn_timeouts_.emplace_back(now + turn_timeout, user);
     } else if (state.awaits_turn()) {
-      state.phase = TurnPhase::failed;
+      state.phase = state.phase == TurnPhase::requested ? TurnPhase::denied : TurnPhase::failed;
       if (state.is_due) try_recovery(terminals_.get_terminal(user));
     }
   }
@@ -247,6 +247,7 @@ void RecoveryQueue::start_recovery(Terminal& terminal) {
   }
   terminal.recovery_epoch = clock_.get_current_epoch() + 1;
   terminal.had_recovery_grant = false;
+  terminal.was_denied_turn = get_state(terminal.user).phase == TurnPhase::denied;
   terminal.recovery_time = clock_.get_time();
   reviews_.update_class(terminal);
   clear_deferral(terminal.user);

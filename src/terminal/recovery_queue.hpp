@@ -77,6 +77,7 @@ class RecoveryQueue {
     requested,
     granted,        ///< A map has named the terminal.
     awaits_repeat,  ///< That turn has not worked.
+    denied,         ///< No map has named the terminal.
     failed          ///< Also if the terminal is not idle.
   };
 
@@ -85,7 +86,7 @@ class RecoveryQueue {
     TurnPhase phase = TurnPhase::untried;
     bool is_due = false;  ///< The slow cursor has passed while the terminal waited for a turn.
 
-    bool awaits_turn() const { return phase != TurnPhase::untried && phase != TurnPhase::failed; }
+    bool awaits_turn() const { return phase != TurnPhase::untried && phase < TurnPhase::denied; }
   };
 
   /// Passes all users within `duration`.

@@ -9,6 +9,8 @@
 namespace skylease::terminal {
 namespace {
 
+constexpr int min_spare_units = units_per_beam / 4;
+
 bool has_admitted_minimum(const Terminal& terminal) {
   return terminal.is_admitted() && terminal.admission.terms.min_rate_bps > 0;
 }
@@ -97,7 +99,33 @@ void ShareKeeper::revoke_failing_modulations(const Terminal& terminal, const Cla
   }
 }
 
+// A whole city can have one running link, whose beam has far fewer units than the city has users.
+bool ShareKeeper::try_claim_unlinked_unit(Terminal& terminal) {
+  if (!survey_.select_visible_beams(terminal)) {
+    reviews_.schedule_review(terminal.user, clock_.get_time() + room_query_interval);
+    return true;
+  }
+  terminal.was_denied_turn = false;
+  const std::vector<BeamOption>& options = survey_.list_options(terminal, recovery_claim_epochs);
+  const auto has_room = [](const BeamOption& option) {
+    return option.free_units >= min_spare_units && !option.is_draining;
+  };
+  const auto best = std::ranges::max_element(options, {}, [&](const BeamOption& option) {
+    return std::pair(has_room(option),
+                     mix_bits(to_index(terminal.user) * 65'537 + to_index(option.node)));
+  });
+  if (best == options.end() || !has_room(*best)) return false;
+  terminal.claimed_demand_bps = 0;
+  claims_.send_claim(
+      terminal, best->node,
+      {.kind = ClaimKind::recovery, .floor = {best->beam, best->cqi}, .cap_units = 1});
+  return true;
+}
+
 void ShareKeeper::claim_share(Terminal& terminal, bool needs_units) {
+  if (needs_units && terminal.was_denied_turn && terminal.demand_bps == 0 &&
+      try_claim_unlinked_unit(terminal))
+    return;
   const Time now = clock_.get_time();
   const auto find_best_option = [&]() -> std::optional<BeamOption> {
     for (const Epoch epoch_count : {preferred_claim_epochs, durable_epochs + 1}) {

@@ -35,6 +35,8 @@ class ShareKeeper {
   /// Returns the link that keeps its claim, if any.
   const Link* claim_units(Terminal& terminal, const Assessment& assessment,
                           const ClaimState& claims);
+  /// Returns false if no unlinked beam has room.
+  bool try_claim_unlinked_unit(Terminal& terminal);
   void claim_share(Terminal& terminal, bool needs_units);
   void claim_first_unit(const Terminal& terminal);
   /// A claim on a node without a gateway stays unless `is_served`, because the node can return.

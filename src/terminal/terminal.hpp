@@ -161,6 +161,8 @@ struct Terminal {
   std::uint32_t min_report_epoch = 0;
   bool has_new_priority = false;  ///< Its floors were claimed with a token of another priority.
   bool had_recovery_grant = false;
+  /// Its present recovery began with a request for a turn that its linked beam did not grant.
+  bool was_denied_turn = false;
   bool minimum_served = false;
   ServiceStatus service;
   ReportState report;

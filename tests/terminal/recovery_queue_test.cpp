@@ -89,6 +89,19 @@ TEST_F(RecoveryQueueTest, TurnsReplaceTheClaimsOfMostIdleUsers) {
   EXPECT_LT(count_recovering_users(), idle_user_count / 4);
 }
 
+TEST_F(RecoveryQueueTest, UsersWithoutATurnClaimOnTheBeamsWithRoom) {
+  rooms[0] = make_room(100);
+  for (const int node_index : {1, 2, 3}) rooms[node_index] = make_room(units_per_beam);
+  renew_links(all_nodes, 7, 16);
+  std::array<int, node_count> claim_counts{};
+  for (const auto& claim : claims) {
+    if (to_index(claim.row.user) % node_count == 0) ++claim_counts[to_index(claim.node)];
+  }
+  // The recoveries that start ahead of their schedule request no turn, and claim on their link.
+  for (const int node_index : {1, 2, 3})
+    EXPECT_GT(claim_counts[node_index], idle_user_count / node_count / 6);
+}
+
 TEST_F(RecoveryQueueTest, LateTurnEndsNoRecovery) {
   for (Epoch epoch = 7; epoch <= 16; ++epoch) send_turns(epoch, 35ms);
   EXPECT_THAT(context.grants, testing::Not(testing::IsEmpty()));
