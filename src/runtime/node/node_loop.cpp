@@ -10,6 +10,7 @@
 
 #include "access_node/access_node.hpp"
 #include "core/errors.hpp"
+#include "core/timing.hpp"
 #include "deployment/event_order.hpp"
 #include "deployment/node_set.hpp"
 #include "history/timer_lag.hpp"
@@ -31,6 +32,7 @@ constexpr Duration shortage_poll_interval = epoch_duration / 2;
 constexpr Duration rotation_poll_interval = 10ms;
 constexpr Duration max_sleep = 1h;
 constexpr Duration trim_interval = 20s;
+constexpr Duration replica_trim_interval = 5s;
 
 /// A busy node handles datagrams once per interval instead of waking for each one.
 Duration get_batch_interval(Role role) {
@@ -146,7 +148,7 @@ void NodeLoop::run_node(Node& node) {
       if (now > 0s && timer < now + clock_offset_ - late_timer_threshold) ++late_timer_count_;
       node.handle_timer();
       has_fired_timer = true;
-      if (resources_.role == Role::access_node) trim_heap_if_due(node, now);
+      trim_heap_if_due(node, now);
     }
     if (resources_.writes_checkpoints && resources_.history.is_checkpoint_due(now)) {
       resources_.history.write_checkpoint(now,
@@ -244,10 +246,19 @@ void NodeLoop::deliver_messages(Node& node, Time now) {
   }
 }
 
-/// A satellite's heap peaks over a city. Without this, it would keep that size for good.
+/// A satellite's heap peaks over a city, and a leader's with a burst of admissions. Without this,
+/// they would keep that size for good.
 void NodeLoop::trim_heap_if_due(const Node& node, Time now) {
-  if (now < next_trim_time_ && node.get_next_timer() != infinite_time) return;
-  next_trim_time_ = now + trim_interval;
+  if (resources_.role == Role::access_node) {
+    if (now < next_trim_time_ && node.get_next_timer() != infinite_time) return;
+    next_trim_time_ = now + trim_interval;
+  } else {
+    // It takes milliseconds, which must not delay a planning pass or a backlog.
+    if (!is_replica(resources_.role) || resources_.has_heap_reserve || now < next_trim_time_ ||
+        now - get_epoch_start(get_epoch(now)) < latest_send_offset || get_input_delay() > min_stall)
+      return;
+    next_trim_time_ = now + replica_trim_interval;
+  }
   flush_output(node);
   ::malloc_trim(0);
 }

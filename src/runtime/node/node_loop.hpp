@@ -32,6 +32,7 @@ class NodeLoop final : public NodeContext {
     std::function<void()> reload_network;
     std::function<void(Node&)> reload_peers;  ///< Their endpoints and all keys.
     std::function<void(const wire::NodeFilesChunk&)> add_files_chunk;
+    bool has_heap_reserve = false;    ///< See `reserve_heap`.
     bool writes_checkpoints = false;  ///< Only a terminal host of a state directory does.
   };
 
@@ -90,7 +91,7 @@ class NodeLoop final : public NodeContext {
   MachineLoadMeter load_meter_;
   std::array<std::unique_ptr<Lane>, task_lane_count> lanes_;  ///< Each starts with its first task.
   Time next_trim_time_ =
-      from_seconds(random_.draw_uniform(0, 20));  ///< Nodes trim at different times.
+      from_seconds(random_.draw_uniform(0, 5));  ///< Nodes trim at different times.
   Time socket_empty_time_ = get_record_time();
   Time input_time_ = socket_empty_time_;  ///< All datagrams that arrived earlier are handled.
   Duration deferral_{};

@@ -177,7 +177,7 @@ void run_node_process(const NodeProcessOptions& options, RoleAdapter& adapter) {
   NodeLoop loop(
       {address.role, adapter, network, clock, transport, history, signals.get(), disk.get(),
        launcher.get(), reload_network, reload_peers,
-       std::bind_front(&NodeFileReader::add_chunk, &files),
+       std::bind_front(&NodeFileReader::add_chunk, &files), reserve_bytes > 0,
        address.role == Role::terminal_host && history::is_state_directory(directory.get_root())},
       start.conditions());
   const std::unique_ptr<Node> node = adapter.start_node(network, std::move(node_options), loop);
