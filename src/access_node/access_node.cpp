@@ -172,6 +172,7 @@ class AccessNode final : public Node, public BeamInspector {
   void run_due_epochs() {
     const Time now = clock_.get_time();
     map_advance_.begin_epoch(now - get_map_time(*next_epoch_));
+    if (map_advance_.get_advance() >= max_map_advance / 3) paths_.note_cpu_shortage();
     paths_.send_probes(is_starting() || clock_.needs_samples());
     if (clock_.needs_terminal_time()) sample_next_host();
     // An epoch is skipped only once the next one's maps would be due without an advance.

@@ -21,6 +21,11 @@ constexpr std::size_t preferred_gateway_count = 3;
 constexpr std::size_t cut_round_count = 3;
 constexpr std::size_t max_tracked_round_count = 16;
 
+/// During a CPU shortage, every step after a silence waits this much longer.
+constexpr Epoch shortage_silence_epochs = 4;
+static_assert((min_disconnect_epochs + shortage_silence_epochs + 1) * epoch_duration <=
+              cut_detection_time);
+
 constexpr std::size_t later_search_probe_count = 4;
 /// After a stall, or when maps are advanced, rounds of probes are closer than an epoch. Those that
 /// count as silence must leave time for a reply, unless the node has had none since it slept.
@@ -91,6 +96,16 @@ void GatewayPaths::send_probes(bool samples_clock) {
   }
 }
 
+void GatewayPaths::note_cpu_shortage() {
+  shortage_expiry_ = self_.context.get_time() + node_lateness_duration;
+  overload_expiry_ = std::max(overload_expiry_, shortage_expiry_);
+  loss_expiry_ = Time::min();
+}
+
+Epoch GatewayPaths::get_tolerated_epochs() const {
+  return has_cpu_shortage() ? shortage_silence_epochs : 0;
+}
+
 void GatewayPaths::set_draining(GatewayId gateway, bool is_draining) {
   const bool was_draining = std::erase(draining_gateways_, gateway) > 0;
   if (is_draining) draining_gateways_.push_back(gateway);
@@ -144,7 +159,7 @@ void GatewayPaths::detect_past_cut(Duration round_trip, Time gateway_time) {
                           now - last_reply_time_ > min_disconnect_epochs * epoch_duration;
   has_unannounced_cut_ |=
       (round_count > cut_round_count || was_silent || were_paused || were_held) &&
-      !is_reply_overdue();
+      !is_reply_overdue() && !has_cpu_shortage();
   last_reply_time_ = now;
 }
 
@@ -180,7 +195,7 @@ void GatewayPaths::handle_reply(GatewayId gateway, Duration round_trip, Time gat
   // The probes of one round leave together, so a late reply to an answered round adds nothing.
   const Duration min_advance = is_late(round_trip) ? epoch_duration / 2 : -epoch_duration / 2;
   if (!is_stale && sent - min_advance > newest_answered_probe_) {
-    total_silence_.reset();
+    total_silence_.reset(get_tolerated_epochs());
     liveness_time_ = self_.context.get_time();
   }
   newest_answered_probe_ = std::max(newest_answered_probe_, sent);
@@ -207,7 +222,7 @@ void GatewayPaths::activate_gateway(GatewayId gateway) {
   if (gateway != active_) ++switch_count_;
   active_ = gateway;
   active_confirmed_ = probing_;
-  active_silence_.reset();
+  active_silence_.reset(get_tolerated_epochs());
   candidate_.reset();
 }
 

@@ -17,6 +17,9 @@ class GatewayPaths {
 
   /// Called once per epoch while the node is awake. `samples_clock` adds probes for the clock.
   void send_probes(bool samples_clock);
+  /// Call while this node's maps are repeatedly late. Its peers then probably lack CPU time too, so
+  /// replies are late rather than lost, and every reaction to a silence would add to the load.
+  void note_cpu_shortage();
   /// A draining gateway ranks last, so it carries traffic only while no other replies.
   void set_draining(GatewayId gateway, bool is_draining);
   /// `gateway_time` is the cluster time at which the gateway replied.
@@ -52,7 +55,8 @@ class GatewayPaths {
   /// The number of whole epochs since the last reply.
   class SilenceCounter {
    public:
-    void reset() { count_ = -1; }
+    /// The next `tolerated_epochs` without a reply do not count.
+    void reset(Epoch tolerated_epochs = 0) { count_ = -1 - tolerated_epochs; }
     void count_epoch() { ++count_; }
     Epoch get_count() const { return count_; }
 
@@ -60,6 +64,8 @@ class GatewayPaths {
     Epoch count_ = -1;
   };
 
+  bool has_cpu_shortage() const { return self_.context.get_time() < shortage_expiry_; }
+  Epoch get_tolerated_epochs() const;
   Epoch get_disconnect_epochs() const;
   void detect_past_cut(Duration round_trip, Time gateway_time);
   bool is_late(Duration round_trip) const;
@@ -103,6 +109,7 @@ class GatewayPaths {
   Duration min_round_trip_ = Duration::max();
   Time lateness_start_ = infinite_time;  ///< Since when every reply has been late.
   Time overload_expiry_ = Time::min();
+  Time shortage_expiry_ = Time::min();
   Time next_review_time_;
   std::size_t search_rank_ = 0;
   std::uint64_t switch_count_ = 0;

@@ -1,4 +1,5 @@
 #include "access_node/node_fixture.hpp"
+#include "core/timing.hpp"
 #include "topology/relay_paths.hpp"
 
 namespace skylease {
@@ -174,6 +175,29 @@ TEST_F(GatewayPathTest, OwnPauseIsNeitherACutNorALossyRelay) {
   EXPECT_EQ(std::ranges::count_if(hosts[0].maps, &wire::GrantMap::gateway_overdue), 0);
   // A node that suspects a loss sends 8 probes in each of these 50 epochs.
   EXPECT_LT(select_messages(wire::Message::kTimeRequest).size(), 300);
+}
+
+TEST_F(GatewayPathTest, LateNodeToleratesGapsInRepliesAndStillAnnouncesACut) {
+  // The node stalls for 200 ms twice per second, and its gateways answer no probe of every other
+  // 400 ms.
+  const auto run_late = [&](Duration duration, double loss) {
+    probe_loss = loss;
+    run_with_leader(duration - 200ms);
+    true_time += 200ms;
+  };
+  for (int index = 0; index < 6; ++index) run_late(530ms, 0);
+  const double switch_count = get_metric("gateway_switches_total");
+  hosts[0].maps.clear();
+  for (int index = 0; index < 30; ++index) {
+    run_late(500ms, 1);
+    run_late(630ms, 0);
+  }
+  EXPECT_EQ(std::ranges::count_if(hosts[0].maps, &wire::GrantMap::gateway_overdue), 0);
+  EXPECT_EQ(get_metric("no_gateway_maps_total"), 0);
+  EXPECT_EQ(get_metric("gateway_switches_total"), switch_count);
+  probe_loss = 1;
+  run_with_leader(cut_detection_time + max_round_trip);
+  EXPECT_TRUE(hosts[0].maps.back().no_gateway());
 }
 
 TEST_F(GatewayPathTest, AnnouncesATotalCutAndRecoversThroughAnyGateway) {
