@@ -97,7 +97,7 @@ class FullRoleAdapter final : public RoleAdapter {
     return std::make_unique<DiskWriter>(data_path, backup_path);
   }
 
-  std::unique_ptr<Node> start_node(const Network& network, NodeOptions options,
+  std::unique_ptr<Node> start_node(const Network& network, NodeOptions&& options,
                                    NodeContext& context) override {
     std::unique_ptr<Node> node = make_node(network, world_.get(), std::move(options), context);
     if (min_term_ > 0) {

@@ -14,7 +14,7 @@ std::unique_ptr<DiskWriter> RoleAdapter::load_files(const ClusterDirectory& dire
   return nullptr;
 }
 
-std::unique_ptr<Node> RoleAdapter::start_node(const Network& network, NodeOptions options,
+std::unique_ptr<Node> RoleAdapter::start_node(const Network& network, NodeOptions&& options,
                                               NodeContext& context) {
   if (options.address.role == Role::gateway) return make_gateway(network, options, context);
   SKYLEASE_ASSERT(options.address.role == Role::access_node);

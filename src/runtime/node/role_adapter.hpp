@@ -24,7 +24,7 @@ class RoleAdapter {
   virtual std::unique_ptr<DiskWriter> load_files(const ClusterDirectory& directory,
                                                  const wire::ClusterConfig& config,
                                                  NodeOptions& options);
-  virtual std::unique_ptr<Node> start_node(const Network& network, NodeOptions options,
+  virtual std::unique_ptr<Node> start_node(const Network& network, NodeOptions&& options,
                                            NodeContext& context);
 
   /// Takes the commands that only some roles have.

@@ -1,0 +1,103 @@
+# CPU time and memory of all nodes
+
+## Problem
+
+At 28c99c20, `zanthe-faults` took 12 cores and 7.2 GiB, against targets of 6 and 4. [where-the-time-goes.md](where-the-time-goes.md) has that profile.
+It is flat, and its leading entries are whatever first touches a page after a wake-up: the return from `ppoll` takes 2.5 µs, the first reading of the clock 2.5 µs,
+and `malloc` 13 µs per node and epoch. One miss of the TLB and the caches costs up to 1 µs in this virtual machine. Time therefore follows the pages that a wake-up touches, not instructions.
+
+## Limits
+
+Rates are from the counters of that run. A wake-up costs about 20 µs and a cold datagram about 6 µs at each end, from the profile; the warm figure is 4.2 µs for both.
+A dependent miss costs 0.2 µs. The misses per item are estimates.
+
+| Role | Least work per second | Limit, cores | At 28c99c20 |
+|---|---|---|---|
+| Access nodes | 17,000 timers (maps and beacons), 7,000 wake-ups for reports; 180,000 datagram ends; 200,000 grants and 156,000 leases at 6 misses | 0.5 + 1.1 + 0.4 = 2.0 | 5.3 |
+| Terminal hosts | 8,000 wake-ups; 114,000 datagram ends; 580,000 reviews and 200,000 grants at 5 misses | 0.2 + 0.7 + 0.8 = 1.7 | 3.8 |
+| Gateways | 8,000 wake-ups; 108,000 datagram ends, half of them in bundles | 0.2 + 0.4 = 0.6 | 1.1 |
+| Controllers | 5,000 wake-ups; 44,000 datagram ends; 234,000 planned users at 6 misses | 0.1 + 0.3 + 0.3 = 0.7 | 1.7 |
+| All | | 5.0 | 12.0 |
+
+## Changes
+
+Each row is one pair of simultaneous runs of a geographic part: the towns from 100 to 30 degrees west, Iquitos and the Atlantic ships, 512,000 users and 621 access nodes, for 40 s on 4 cores each.
+Compilers filled the other cores. Two runs of one program differ by up to 0.05 cores in a role, so smaller differences are noise.
+
+| Change | Cores, before and after | Other | Kept |
+|---|---|---|---|
+| A static program for access nodes and gateways | Access nodes 1.14, 0.94; gateways 0.28, 0.26 | 2,173 to 1,632 MiB in all | Yes |
+| Deferrable time responses, acknowledgements and plans | Access nodes 0.94, 0.91; gateways 0.28, 0.25 | Wake-ups fall by 33%. On 4 cores, nodes already poll in half of their iterations, which hides most of the gain | Yes |
+| Deferrable receipts | Access nodes 0.54, 0.50 in the part below, together with its spread claims | Wake-ups fall by a further 13% | Yes |
+| One prefetched cache entry for all signals and penalties of a tile and a satellite; timers of 2 bytes | Hosts 0.91, 0.86 | The misses moved to the prefetches, the frames and the first use of each penalty | Only the timers; see below |
+| Overlapped lookups in access nodes, ranks in an array, a cached contention flag | Access nodes 0.93, 0.89 | Simulated histories are byte-identical | Yes |
+| Replicas trim their heaps every 5 s | Not measured | One trim took two leaders from 95 and 87 to 55 and 49 MiB | Yes |
+| epoll instead of `ppoll` | Access nodes 0.91, 0.90; gateways 0.27, 0.26 | The time moved to the senders' callbacks and to the first instructions after the wait | No |
+| Huge pages for the program's code | Access nodes 0.91, against 0.91 in the run before | The hypervisor's pages are probably small | No |
+| Huge pages for the heap too | Access nodes 0.91, 0.89 | 950 MiB more | No |
+
+The first guess was that wake-ups were most of an access node's time. Their fixed cost is 18%. The rest is paid once per epoch however often the node wakes.
+
+The simulator charges for each miss of the signal cache, so another cache shifts every history with charged work. The pinned seed `no-fault` 9400195 then had 2 to 9 `displaced_minimum` at 4.5 s,
+each one epoch without a notice (`grant_withdrawn`). The cache gives the same signals, so that race is probably open. It was not traced, and the gain is near the noise, so the cache was left out.
+
+### The static program
+
+It is not position-independent, so it needs no relocated pages, and has no address randomization for its code. Embedding it in `skylease` would need no second file, but debuggers and profilers could not find it.
+Controllers need TBB, which Debian has only as a shared library, and hosts are few and warm, so both keep `skylease`. mold took the parsers' objects for inline functions that they share, so GNU ld links it.
+
+### Deferrable messages
+
+A message whose handling sends nothing can wait for the next wake-up, if the node then handles it with its clock at the time of arrival. The simulator therefore needs no model of this.
+Receipts are the exception: they reach their host up to one epoch later than in a simulation, within its timeout.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Where the flag is | The highest bit of the sequence number, with a second counter. It is authenticated, and older programs ignore it | A new header version would stop a rolling upgrade. The forwarder of bundles would lose an IP class |
+| How a node sleeps through it | A second socket on the same port, and a BPF program of 7 instructions | A second port for each node changes every layout and firewall |
+| The time of arrival | The kernel's timestamp | The header's time is from the sender's clock, and would make clock samples wrong between machines |
+| Reports | Stay urgent | Waiting for the maps would make more of them miss the leader's pass |
+
+### Not done
+
+| Idea | Reason |
+|---|---|
+| Omit empty maps | A map without changes renews grants of one epoch, and its absence is how a host detects a failure. A session has 400 to 800 links, so nearly all have units |
+| Fewer time requests; gateways' batches of 10 ms | One request per epoch is the detection of a cut. Earlier trials delayed that, and cost 0.4% of the traffic |
+| Keep expanded AES keys | All of AES-GCM is 3% of an access node. An expanded key would be as cold as the table that expands it |
+| Faster history | Under 1% of a host |
+| Review neighbouring idle users together | An estimated 0.2 cores, and every history would change |
+
+## Peaks
+
+A part around Kisangani, with 255,000 users on 4 cores, reproduces the `slow_restore` of `correlated-failures`. The cause is not access node 60, which only names the dropped link.
+The planner gives nearly all idle users of the city the same two or three satellites. After the pause they keep one link, to one beam of node 119, which has 94,000 links. Minimums fill that beam,
+so it gave 50 to 270 turns per epoch. Each other user then claimed a share on the same beam, got nothing, and escalated to a first unit. Those held up to 7,700 units, and each query for room iterated their tree.
+
+Now a user whose turn no map has named claims on a visible beam with a quarter of its units free, chosen by a hash. One pair of runs:
+
+| | Claims accepted | `slow_restore` | `displaced_minimum` | Longest best-effort restore | Lag p99.9 |
+|---|---|---|---|---|---|
+| The static program, deferral and the signal cache, in an earlier run | 1,179,000 | 16,247 | 8 | 2.3 s | 39 ms |
+| With overlapped lookups and ranks in an array | 1,056,000 | 3,190 | 9 | 2.0 s | 31 ms |
+| With spread claims and deferrable receipts too | 862,000 | 0 | 0 | 1.8 s | 35 ms |
+
+At full size, cut to 66 s, on 24 cores of an idle machine, alternately, with seeds 9301 to 9303. The second program had all of the above, the signal cache too, and the other changes up to 36b0b4ff. **All six runs are invalid and failed.**
+
+| | 28c99c20 | With these changes |
+|---|---|---|
+| `slow_restore` | 60,819; 105,453; 28,678 | 11,927; 6,517; 1,417 |
+| `unadopted_claim` | 1,374; 516; 4,809 | 473; 353; 560 |
+| `displaced_minimum` | 11; 27; 2 | 16; 12; 0 |
+| Longest best-effort restore, s | 3.5; 3.0; 2.6 | 2.2; 2.0; 1.9 |
+| Lag p99.9, ms | 66; 78; 42 | 60; 47; 46 |
+| Cores: access nodes; hosts | 5.2 to 5.5; 4.8 to 5.3 | 3.8 to 4.0; 4.7 to 4.9 |
+
+The first listed `slow_restore` of each run now follows the pause of all satellites, and is 0.1 to 0.2 s late. All 40 hosts then recover at once, and get too little CPU time.
+Not tried: standbys that the planner spreads over more satellites, and shorter scheduler slices for hosts.
+
+Simulations of that part with charged work have no `slow_restore` in any of the three, but 2,090, 134 and 590 `displaced_minimum`. Those that were read are single late maps, mostly of node 119.
+The simulator still charges the earlier 4.7 µs for each placed share.
+
+With 20 million users on saturated machines, delays of several epochs looked like cuts, and the reactions added load. A node whose maps are advanced by 50 ms now tolerates four more silent epochs.
+Only a unit test covers that; it was not measured under such a load.
