@@ -232,7 +232,7 @@ TEST(ServiceSamplesTest, CountTheRestoresAfterSatellitesDie) {
 
 TEST(ServiceSamplesTest, AgreeWithTheCheckerAboutASuddenFade) {
   const Deployment deployment = make_deployment(
-      "fades = [{ start_s = 10, loss_db = 6, area = { lat_deg = 41, lon_deg = -8, radius_km = 600 "
+      "fades = [{ start_s = 10, loss_db = 10, area = { lat_deg = 41, lon_deg = -8, radius_km = 600 "
       "} }]");
   const auto [verdict, totals] = measure_service(deployment);
   constexpr double user_epochs = 200 * 300;
