@@ -40,6 +40,14 @@ A third held: in nine shapes, the lower end of a pass bounds its SINR to 0.03 dB
 Eight colours limit dense grids. With 6 by 8 beams of 720 MHz, a satellite carries 65.1, 77.9, 86.6 and 91.8 Gbit/s at 18.8, 22, 25 and 28 dB. Channels of 240 MHz could carry at most 60 Gbit/s on 48 beams,
 so the published 96 Gbit/s of a Starlink V2 Mini needs several per beam.
 
+## Cost without the new keys
+
+The target was at most 3% more CPU, and `simulate scenarios/demo.toml` misses it: cachegrind counts 28.34 billion instructions against 26.92 at 28c99c20, or 5.3% more. Five alternating pairs on a busy machine
+took 3% to 17% more user time. Peak memory fell from 97 to 95 MB. The nodes of a run on real processes were not measured apart.
+
+About 3.3 points are in the checker and the bounds. The largest part is the antenna pattern, whose logarithms were constants while every terminal had one diameter; computing them once per type is the next step.
+About 1.8 points are in geometry that the nodes share with the checker, half of it in `get_covering_beams`.
+
 ## Failures
 
 - Terminal hosts on real processes read an excerpt of the scenario that lacked the types, and refused to start. The simulator shares one scenario, so no search showed it.
