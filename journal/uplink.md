@@ -42,6 +42,8 @@ releases reject, so no other row changed, and ledgers need no new version. Witho
 - **Fragmented floors are rare.** On full beams, floors had 10 and more ranges, and 2 of 40 realistic seeds left an uplink short for seconds without a notice. Terminals now compute the rate of
   more than three ranges, and treat the floor as failing. The first version counted a protection copy there, which hid a short floor in 1 of 50 seeds.
 - **The checker can apply acknowledged terms at once.** It then blamed the network for floors that a terminal had given up an epoch earlier, under the stricter terms. Its excuses now use both for two epochs.
+- **Waits beside spare units came from the search.** Two realistic seeds had up to 350 such violations, and a control with deeper rain and no uplink had 5, which suggested the known shortage failures.
+  The checker had counted a share whose CQI was too high for the uplink as carrying a minimum, so the user's real floor looked spare. Such grants now count last, and both histories pass.
 
 ## Pairing against independent directions
 

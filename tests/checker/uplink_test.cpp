@@ -76,6 +76,28 @@ TEST_F(UplinkTest, SuspendedMinimumIsOwedSpareUnitsOnlyIfItsPowerSuffices) {
   EXPECT_EQ(count_violations(), Counts{});
 }
 
+TEST_F(UplinkTest, ShareWithoutThePowerDoesNotMakeAFloorSpare) {
+  constexpr int share_units = 11;  // Enough for the downlink at the highest CQI.
+  set_uplink_loss(20);
+  admit_uplink(min_rate_bps / 2);
+  add_grant(0, cell_a, {10, end_epoch}, 0, share_units, max_cqi);
+  add_link(0, cell_b, 1s);
+  add_grant(0, cell_b, {10, end_epoch});
+  add_fault("kill", Role::access_node, cell_c, 0s);
+  // Users 1 and 2 need all other units of the two cells.
+  for (const auto [user, node, first_unit] :
+       {std::array{1, cell_b, min_rate_units}, std::array{2, cell_a, share_units}}) {
+    const int unit_count = units_per_beam - first_unit;
+    admit_user(user, unit_count * get_unit_rate_bps(granted_cqi), 1s, node);
+    add_grant(user, node, {10, end_epoch}, first_unit, unit_count);
+  }
+  admit_user(3, 2 * min_rate_bps, 2s);
+  add_event(3, 2s, suspended);
+  EXPECT_EQ(count_violations()["unserved_minimum"], 0);
+  set_uplink_loss(0);
+  EXPECT_EQ(count_violations()["unserved_minimum"], 1);
+}
+
 TEST_F(UplinkTest, LowerUplinkMinimumWithoutARequestRevokesTheAdmission) {
   admit_uplink(min_rate_bps / 4);
   add_grant(0, cell_a, {10, end_epoch});

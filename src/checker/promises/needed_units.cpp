@@ -13,15 +13,21 @@ constexpr Duration max_radio_delay = 5ms;
 
 using UnitCounts = boost::container::small_flat_map<BeamId, int, max_links_per_user>;
 
-/// Where several beams could carry the minimum, those of `previous_counts` continue to.
-UnitCounts count_needed_units(const ServiceSpan& span, std::int64_t min_rate_bps,
-                              const UnitCounts& previous_counts) {
+/// Where several beams could carry the minimum, those of `previous_counts` continue to. Grants
+/// whose modulation is too high for a floor with the user's uplink minimum count last.
+UnitCounts count_needed_units(const UserTimeline& user, const ServiceSpan& span,
+                              std::int64_t min_rate_bps, const UnitCounts& previous_counts) {
   UnitCounts counts;
   std::int64_t remaining_bps = min_rate_bps;
-  for (const bool is_previous_beam : {true, false}) {
+  const auto get_pass = [&](const GrantRecord& grant) {
+    if (user.admission.terms.had_uplink_minimum &&
+        !user.get_supported_epochs(grant, span.epochs).contains_span(span.epochs))
+      return 2;
+    return previous_counts.contains(get_beam(grant)) ? 0 : 1;
+  };
+  for (const int pass : {0, 1, 2}) {
     for (const GrantRecord* grant : span.grants) {
-      if (remaining_bps == 0 || !span.carries_traffic(*grant) ||
-          previous_counts.contains(get_beam(*grant)) != is_previous_beam) {
+      if (remaining_bps == 0 || !span.carries_traffic(*grant) || get_pass(*grant) != pass) {
         continue;
       }
       const std::int64_t rate_bps = std::min<std::int64_t>(remaining_bps, grant->rate_bps);
@@ -164,7 +170,7 @@ void add_needed_units(const UserTimeline& user, NeededUnitStore::Writer& writer)
   UnitCounts counts;
   for (const ServiceSpan& span : user.service) {
     counts = count_needed_units(
-        span, user.admission.terms.held_rates_bps.get_value(span.epochs.start), counts);
+        user, span, user.admission.terms.held_rates_bps.get_value(span.epochs.start), counts);
     for (const EpochSpan epochs : EpochSet(span.epochs) - released) {
       for (const RankSpan& ranked : find_overlapping(user.admission.ranks, epochs)) {
         for (const auto& [beam, unit_count] : counts) {
