@@ -39,10 +39,18 @@ std::optional<MapReceiver::MapPart> MapReceiver::parse_part(const std::string& p
   }
   auto grants = decode_grants(map.grants());
   const auto is_local = [&](UserId user) { return terminals_.contains_user(user); };
-  if (!grants || !std::ranges::all_of(*grants, is_local, &Grant::user) ||
-      !std::ranges::all_of(map.removed_users(), is_local, to_id<UserId>)) {
+  const auto is_of_host = [&](UserId user) { return terminals_.may_contain_user(user); };
+  if (!grants || !std::ranges::all_of(*grants, is_of_host, &Grant::user) ||
+      !std::ranges::all_of(map.removed_users(), is_of_host, to_id<UserId>)) {
     return std::nullopt;
   }
+  // Regions go on serving a customer whose row a restored registry has lost.
+  std::erase_if(*grants, [&](const Grant& grant) { return !is_local(grant.user); });
+  PackedValues& removed_users = *map.mutable_removed_users();
+  removed_users.erase(
+      std::remove_if(removed_users.begin(), removed_users.end(),
+                     [&](std::uint32_t user) { return !is_local(to_id<UserId>(user)); }),
+      removed_users.end());
   std::vector<std::vector<UserId>> group_users;
   for (const wire::GroupGrant& row : map.group_grants()) {
     std::optional<std::vector<UserId>> users = decode_group(row.group());

@@ -15,7 +15,7 @@
 namespace skylease::terminal {
 
 /// Stores the terminals of one host, at fixed addresses. Every `user` argument must belong to the
-/// host, except that of `contains_user`.
+/// host, except those of `contains_user` and `may_contain_user`.
 ///
 /// The initial users are contiguous. Any other has a terminal only from its first mutable access
 /// until `free_terminal`, and otherwise reads as inactive.
@@ -46,6 +46,8 @@ class TerminalTable {
   UserRange get_users() const { return users_; }
   std::uint32_t get_index(UserId user) const { return users_.get_index(user); }
   bool contains_user(UserId user) const { return get_index(user) < users_.user_count; }
+  /// True also if `extend_users` has not reached `user`.
+  bool may_contain_user(UserId user) const { return get_index(user) < max_user_count_; }
   Terminal& get_terminal(UserId user) {
     const std::uint32_t index = get_index(user);
     if (index < initial_terminals_.size()) return initial_terminals_[index];
