@@ -64,3 +64,34 @@ Each wave below made 40,000 requests for 2 Mbit/s within 2 s, the second in the 
 A central placer would need its own failover, so each leader compares machine loads with its followers. Timer lateness was not used, because a hot
 leader causes it itself. In one run of four launchers on separate CPUs, busy loops took three of one launcher's four CPUs. Its three leaders left
 within 7 s of each other, no other leader moved, and availability was 100%.
+
+## A second round
+
+A profile of the leader in `admission-burst`, on 8 saturated cores: 5.6 s for 886,000 admissions, and no function above 4%.
+
+| Part | Share |
+|---|---|
+| The controller's own tables, mostly cache misses | 31% |
+| The planner | 18% |
+| `malloc` and copies | 14% |
+| Encryption, cell lookups and other libraries | 13% |
+| Encoding and decoding rows | 11% |
+| The kernel and the transport, for 260,000 datagrams each way | 11% |
+
+Lookups of loads, waiters and proposals are now prefetched, also across tiles. Downlinks reuse their buffers, and a burst [writes no snapshot](holds-at-scale.md). These were measured only together, and with the other changes since 28c99c20.
+Alternating runs on 32 idle cores, seeds 101 to 103:
+
+| Thousand admissions per second, from 5 to 95% of the answers | Runs | Last answer, s |
+|---|---|---|
+| 28c99c20 | 211, 151, 226 | 5.7, 7.5, 5.5 |
+| Now | 265, 266, 266 | 4.8 in the one run that shows it |
+
+**The target of 500,000 is missed.** The new rate is too even for a limit of CPU time. It fits Raft's 128 datagrams per call, of 29 rows each, if the busy leader calls it every 14 ms instead of 4.
+A late call may now send up to four bursts. That was written after these runs, and is **not measured**; it should be the next measurement.
+
+Intake, ledger and planner stay on one thread. Every admission step reads the planner, and by this profile, moving the encoding of answers and the decoding of requests to other threads would gain about 11%.
+Regions that share a tile by ranges of users would scale, but change how terminals, transfers and the checker find a region. Neither was built.
+
+`hot-region` failed both of two fresh seeds, 30101 and 30103, with 93,653 and 58,006 `slow_restore`, 38,720 and 12,894 `unadopted_claim`, and 12 and 0 `displaced_minimum`. That is worse than the runs above, and was not bisected.
+The examples of the first two kinds follow the loss of the leader with five satellites; those of `slow_restore` are idle users, whom only a plan restores. Successors read their leases 1.1 to 1.4 s after their votes began, which leaves under 0.6 s for the plans.
+Terminal hosts used 5.8 to 6.4 cores. The read-back is the next thing to shorten, for example by followers that already hold the leases.
