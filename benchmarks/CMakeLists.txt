@@ -28,3 +28,7 @@ target_link_libraries(prepare_usage PRIVATE CLI11::CLI11 skylease_usage)
 
 add_executable(hold_benchmark holds/hold_benchmark.cpp)
 target_link_libraries(hold_benchmark PRIVATE CLI11::CLI11 skylease_simulator)
+
+add_executable(booking_benchmark booking_benchmark.cpp)
+target_include_directories(booking_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(booking_benchmark PRIVATE skylease_bounds skylease_forecast)

@@ -47,7 +47,7 @@ class Dashboard {
     /** @type {BeamPanel} */
     this.beam = new BeamPanel(api, network, user => this.user.selectUser(user));
     this.user = new UserPanel(api, network, this.clock, this.beam);
-    this.map = new MapPanel(network, land, node => this.beam.selectBeam(node));
+    this.map = new MapPanel(network, land, node => this.beam.selectBeam(node), api);
     this.customers = new CustomerPanel(api, user => this.user.followUser(user));
     document.title = `${network.scenario} · Skylease`;
     addFaultControls(api, network);

@@ -1,5 +1,6 @@
 import {BaseMap} from "./base_map.js";
 import {COLORS, drawDisc, drawLine, drawText, getLoadColor, resetCanvas} from "./canvas.js";
+import {CapacityLayer} from "./capacity_layer.js";
 import {addTooltip, formatCount,
   formatRate, getElement, getTypedElement, removeRolePrefix} from "./dom.js";
 import {Projection, wrapLongitude} from "./projection.js";
@@ -39,14 +40,15 @@ function drawIsolationMark(context, [x, y]) {
 export class MapPanel {
   /**
    * @param {import("./api.js").Network} network @param {Path2D} land
-   * @param {(node: number) => void} selectNode
+   * @param {(node: number) => void} selectNode @param {import("./api.js").Api} api
    */
-  constructor(network, land, selectNode) {
+  constructor(network, land, selectNode, api) {
     this.network = network;
     this.land = land;
     this.canvas = getTypedElement("map", HTMLCanvasElement);
     this.baseMap = new BaseMap(getTypedElement("map-base", HTMLCanvasElement), land, network);
     this.projection = new Projection();
+    this.capacity = new CapacityLayer(api, this.projection);
     this.frameKey = "";
     /** @type {import("./api.js").AccessNodeList} */
     this.nodes = {time_s: 0, next_time_s: 1, access_nodes: []};
@@ -97,7 +99,9 @@ export class MapPanel {
     const {gateways, access_nodes: names} = this.network;
     const gatewayPixels = gateways.map(({position}) => this.projection.toPixel(position));
     const index = findNearestPixel([...gatewayPixels, ...this.nodePixels], x, y);
-    if (index < 0) return "";
+    if (index < 0) {
+      return this.capacity.describeArea(findNearestPixel(this.capacity.getPixels(), x, y));
+    }
     const gateway = gateways[index];
     if (gateway) return `gateway:${gateway.name}\n${this.describeGateway(gateway)}`;
     const nodeIndex = index - gateways.length;
@@ -138,11 +142,13 @@ export class MapPanel {
     this.baseMap.showView(this.projection);
     const travelPixels = timeS * SATELLITE_SPEED_DEG_PER_S * this.projection.getScale()[1];
     const frameKey = JSON.stringify([this.baseMap.viewKey, this.nodes.time_s, selectedNode,
-      this.worstTiles, terminal && terminal.time_s, Math.floor(travelPixels / MIN_VISIBLE_PIXELS)]);
+      this.worstTiles, this.capacity.areas, terminal && terminal.time_s,
+      Math.floor(travelPixels / MIN_VISIBLE_PIXELS)]);
     if (frameKey === this.frameKey) return;
     this.frameKey = frameKey;
 
     const {context} = resetCanvas(this.canvas);
+    this.capacity.drawAreas(context);
     this.locateNodes(timeS);
     const isZoomed = this.projection.heightDeg <= MAX_LABEL_HEIGHT_DEG;
     const selectedPixel = this.nodePixels[selectedNode];

@@ -57,6 +57,7 @@ struct Service {
                                   add_listing_routes, add_metrics_routes}) {
       add_routes(router, view);
     }
+    add_booking_routes(router, view);
     add_fault_routes(router, view, is_lasting_host ? directory : fs::path());
     add_session_routes(router, view, tokens, verdict);
     add_outside_host_routes(router, view, directory);

@@ -192,6 +192,12 @@ wire::UserSnapshot ClusterView::read_user(UserId user) {
   return query_host(query).snapshots(0);
 }
 
+wire::HostAnswer ClusterView::query_agent(const wire::HostQuery& query) {
+  wire::NodeQuery node_query;
+  *node_query.mutable_host() = query;
+  return query_node(get_agent(), node_query, agent_query_timeout).host();
+}
+
 wire::NodeAnswer ClusterView::query_beam(AccessNodeId node, BeamIndex beam) {
   wire::NodeQuery query;
   query.set_beam(beam);

@@ -81,6 +81,8 @@ class ClusterView {
   wire::HostAnswer query_host(const wire::HostQuery& query);
   wire::UserSnapshot read_user(UserId user);
   std::string query_schedule(AccessNodeId node, std::string serialized_query);
+  /// Returns the answer of this machine's agent, which can be an error.
+  wire::HostAnswer query_agent(const wire::HostQuery& query);
   wire::NodeAnswer query_beam(AccessNodeId node, BeamIndex beam);
 
  private:

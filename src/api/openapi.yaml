@@ -171,6 +171,26 @@ paths:
         "200": {$ref: "#/components/responses/Terminal"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/terminals/{user}/itinerary:
+    parameters: [{$ref: "#/components/parameters/User"}]
+    put:
+      operationId: followItinerary
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      summary: Move the terminal along the waypoints, until it gets another position. This books nothing
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [waypoints]
+              additionalProperties: false
+              properties:
+                waypoints: {$ref: "#/components/schemas/Waypoints"}
+      responses:
+        "200": {$ref: "#/components/responses/Terminal"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/terminals/{user}/grants:
     parameters: [{$ref: "#/components/parameters/User"}]
     get:
@@ -420,6 +440,117 @@ paths:
           content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/TerminalState"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/quotes:
+    post:
+      operationId: getQuote
+      summary: Whether a minimum fits at a position for good, or along an itinerary. This reserves nothing
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/QuoteRequest"}}}
+      responses:
+        "200":
+          description: The quote
+          content: {application/json: {schema: {$ref: "#/components/schemas/Quote"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/capacity:
+    get:
+      operationId: getCapacity
+      summary: The remaining capacity of the 200 areas with the most minimums and bookings, up to 12 s old
+      responses:
+        "200":
+          description: The areas, the fullest first
+          content: {application/json: {schema: {$ref: "#/components/schemas/Capacity"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/bookings:
+    get:
+      operationId: listBookings
+      summary: The bookings, by ascending id
+      parameters:
+        - {$ref: "#/components/parameters/Fleet"}
+        - {name: user, in: query, schema: {type: integer, minimum: 0}}
+        - {name: first_id, in: query, schema: {$ref: "#/components/schemas/BookingId"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [bookings, next_id]
+                properties:
+                  bookings: {type: array, items: {$ref: "#/components/schemas/Booking"}}
+                  next_id: {type: string, nullable: true, description: The first_id of the next page}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createBooking
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      summary: Reserve a terminal's minimum along an itinerary
+      description: >-
+        If any part does not fit, nothing is reserved, and the error has status 409 and a refusal.
+        The terminal requests its admission as usual.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [user, terms, itinerary]
+              additionalProperties: false
+              properties:
+                user: {type: integer, minimum: 0}
+                terms: {$ref: "#/components/schemas/Terms"}
+                itinerary: {$ref: "#/components/schemas/Itinerary"}
+      responses:
+        "201": {$ref: "#/components/responses/Booking"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/bookings/{booking}:
+    parameters:
+      - {name: booking, in: path, required: true, schema: {$ref: "#/components/schemas/BookingId"}}
+    get:
+      operationId: getBooking
+      summary: One booking
+      responses:
+        "200": {$ref: "#/components/responses/Booking"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: changeBooking
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      summary: Replace the terms and the itinerary. After a refusal, the previous ones hold
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [terms, itinerary]
+              additionalProperties: false
+              properties:
+                terms: {$ref: "#/components/schemas/Terms"}
+                itinerary: {$ref: "#/components/schemas/Itinerary"}
+      responses:
+        "200": {$ref: "#/components/responses/Booking"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelBooking
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      summary: Cancel the booking. The terminal keeps its admission
+      responses:
+        "200":
+          description: The booking is cancelled
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, state]
+                properties:
+                  id: {$ref: "#/components/schemas/BookingId"}
+                  state: {type: string, enum: [cancelled]}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/faults:
     get:
       operationId: listFaults
@@ -572,6 +703,9 @@ components:
                   oneOf:
                     - {$ref: "#/components/schemas/TerminalState"}
                     - {$ref: "#/components/schemas/Error"}
+    Booking:
+      description: The booking
+      content: {application/json: {schema: {$ref: "#/components/schemas/Booking"}}}
     Terminal:
       description: The terminal's state after the request
       content: {application/json: {schema: {$ref: "#/components/schemas/TerminalState"}}}
@@ -613,6 +747,7 @@ components:
                 With 429 and 503 of a change. If true, the change can have been committed, or can
                 still commit. Otherwise this request had no effect
               type: boolean
+            refusal: {$ref: "#/components/schemas/Refusal"}
 
     RouteList:
       type: object
@@ -851,6 +986,122 @@ components:
         invalid_reasons: {type: array, items: {type: string}}
         violations: {type: object, additionalProperties: {type: integer}}
         min_rate_availability: {type: number, nullable: true}
+
+    BookingId: {type: string, pattern: "^[0-9a-f]{16}$"}
+
+    Waypoints:
+      description: In order of time, up to 30 days ahead, and joined by great circles
+      type: array
+      minItems: 2
+      maxItems: 64
+      items:
+        description: Has either time or time_s
+        type: object
+        required: [lat_deg, lon_deg]
+        additionalProperties: false
+        properties:
+          time: {type: string, format: date-time}
+          time_s: {type: number, minimum: 0}
+          lat_deg: {$ref: "#/components/schemas/Latitude"}
+          lon_deg: {$ref: "#/components/schemas/Longitude"}
+
+    Itinerary:
+      description: >-
+        Either waypoints, or an area: a position with start or start_s, and end or end_s. A response
+        has an area as two waypoints
+      type: object
+      additionalProperties: false
+      properties:
+        waypoints: {$ref: "#/components/schemas/Waypoints"}
+        lat_deg: {$ref: "#/components/schemas/Latitude"}
+        lon_deg: {$ref: "#/components/schemas/Longitude"}
+        start: {type: string, format: date-time}
+        start_s: {type: number, minimum: 0}
+        end: {type: string, format: date-time}
+        end_s: {type: number, minimum: 0}
+        radius_km: {type: number, minimum: 1, maximum: 500, default: 10, description: How far off the terminal can be}
+        delay_s: {type: number, minimum: 0, maximum: 172800, default: 0, description: How early or late it can be}
+
+    Booking:
+      type: object
+      required: [id, user, state, reason, start, end, rank_time_s, terms, itinerary]
+      properties:
+        id: {$ref: "#/components/schemas/BookingId"}
+        user: {type: integer}
+        state: {type: string, enum: [scheduled, active, ended]}
+        reason: {type: string, nullable: true, description: "`unprotected` if one failure can end the service somewhere on the way"}
+        start: {type: string, format: date-time, description: "Includes delay_s, like end"}
+        end: {type: string, format: date-time}
+        rank_time_s: {type: number, description: When it was made or last changed}
+        terms: {$ref: "#/components/schemas/Terms"}
+        itinerary: {$ref: "#/components/schemas/Itinerary"}
+
+    QuoteRequest:
+      description: Has either a position or an itinerary. The terms have a minimum
+      type: object
+      required: [terms]
+      additionalProperties: false
+      properties:
+        terms: {$ref: "#/components/schemas/Terms"}
+        lat_deg: {$ref: "#/components/schemas/Latitude"}
+        lon_deg: {$ref: "#/components/schemas/Longitude"}
+        itinerary: {$ref: "#/components/schemas/Itinerary"}
+        terminal_type: {type: string, description: By default the standard terminal}
+        shadowing_db: {type: number, minimum: 0, maximum: 3, default: 3, description: The terminal's own lasting loss}
+
+    QuotedBottleneck:
+      description: What is full. For terms that fit, it is what limits max_count
+      type: object
+      nullable: true
+      required: [kind, node, time_s]
+      properties:
+        kind: {type: string, enum: [downlink, uplink, cell, feeder, gateway]}
+        node: {type: string, nullable: true}
+        time_s: {type: number}
+
+    Refusal:
+      description: Why a booking is refused, in which tile and when
+      type: object
+      required: [reason, bottleneck, tile, lat_deg, lon_deg, time_s]
+      properties:
+        reason: {type: string, enum: [no_coverage, no_capacity, no_protection]}
+        bottleneck: {$ref: "#/components/schemas/QuotedBottleneck"}
+        tile: {type: integer}
+        lat_deg: {type: number}
+        lon_deg: {type: number}
+        time_s: {type: number}
+
+    Quote:
+      type: object
+      required: [fits, max_count, highest_rate_bps, reason, bottleneck, tile, lat_deg, lon_deg, time_s]
+      properties:
+        fits: {type: boolean}
+        max_count: {type: integer, description: An estimate of how many terminals with these terms fit}
+        highest_rate_bps: {type: integer, description: "An estimate of the highest min_rate_bps that fits for one, with the same other terms"}
+        reason: {type: string, nullable: true, description: As that of a terminal}
+        bottleneck: {$ref: "#/components/schemas/QuotedBottleneck"}
+        tile: {type: integer, description: "The one that refuses, or else the one with the least room"}
+        lat_deg: {type: number, description: Of the tile's centre}
+        lon_deg: {type: number}
+        time_s: {type: number, nullable: true, description: When the terms do not fit there. Null if they fit}
+
+    Capacity:
+      type: object
+      required: [time_s, areas]
+      properties:
+        time_s: {type: number}
+        areas:
+          description: Each is the most loaded tile of an area about 400 km wide
+          type: array
+          items:
+            type: object
+            required: [tile, lat_deg, lon_deg, spare_rate_bps, used_share]
+            properties:
+              tile: {type: integer}
+              lat_deg: {type: number}
+              lon_deg: {type: number}
+              spare_rate_bps: {type: integer, format: int64, description: "The further open-ended minimums that its satellites carry, without any loss or fade margin"}
+              used_share: {type: number, description: "Of its satellites' capacity, by its own minimums, its neighbours and bookings"}
 
     WorstTiles:
       type: object

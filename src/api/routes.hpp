@@ -13,6 +13,7 @@ void add_network_routes(Router& router, ClusterView& view);
 void add_status_routes(Router& router, ClusterView& view);
 void add_access_node_routes(Router& router, ClusterView& view);
 void add_terminal_routes(Router& router, ClusterView& view, WorkerPool& workers);
+void add_booking_routes(Router& router, ClusterView& view);
 void add_listing_routes(Router& router, ClusterView& view);
 /// `state_directory` is empty unless `up` has `--host`. Its launcher reaches the other machines.
 void add_fault_routes(Router& router, ClusterView& view,

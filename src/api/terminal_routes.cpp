@@ -1,10 +1,12 @@
 #include <fmt/format.h>
 
+#include "api/itinerary_reader.hpp"
 #include "api/request_body.hpp"
 #include "api/routes.hpp"
 #include "api/terminal_changes.hpp"
 #include "api/terminal_stream.hpp"
 #include "core/errors.hpp"
+#include "customer/bookings.hpp"
 #include "customer/wire_terms.hpp"
 #include "scenario/payload_section.hpp"
 #include "topology/uplink.hpp"
@@ -34,7 +36,8 @@ const Population& find_external_population(const World& world, const TableReader
                   "the run has neither --customer-hosts nor a population with external = true");
 }
 
-/// `limit` is null if any position is allowed.
+}  // namespace
+
 wire::TerminalPosition read_position(const TableReader& body, const PopulationSpec* limit) {
   // Unlike a scenario, the API's schema has no longitudes above 180.
   body.read_number("lon_deg", {-180, 180});
@@ -96,6 +99,8 @@ wire::TerminalTerms read_terms(const Network& network, const TableReader& body) 
   return customer::to_wire_terms(terms);
 }
 
+namespace {
+
 /// Reads a name or a fleet. An empty one removes it.
 std::string read_label(const TableReader& body, std::string_view key) {
   const toml::node& node = *body.get_node(key);
@@ -112,10 +117,7 @@ std::string read_label(const TableReader& body, std::string_view key) {
 void read_settings(const Deployment& deployment, const PopulationSpec& population,
                    const TableReader& body, wire::TerminalChange& change) {
   if (body.has_key("lat_deg") || body.has_key("lon_deg")) {
-    // Without customer hosts, a run starts only the satellites that can reach the population's
-    // area.
-    *change.mutable_position() =
-        read_position(body, deployment.network.customer_host_count > 0 ? nullptr : &population);
+    *change.mutable_position() = read_position(body, find_area_limit(deployment, population));
   }
   if (body.has_key("name")) change.set_name(read_label(body, "name"));
   if (body.has_key("fleet")) change.set_fleet(read_label(body, "fleet"));
@@ -196,6 +198,16 @@ CommandReader make_deletion_reader(const KeyList& allowed_keys) {
 void read_request(const Deployment& deployment, const TableReader& body,
                   wire::TerminalChange& change) {
   *change.mutable_requested_terms() = read_terms(deployment.network, body);
+}
+
+void read_followed_itinerary(const ClusterView& view, const Deployment& deployment,
+                             const TableReader& body, wire::TerminalChange& change) {
+  body.check_keys({"waypoints"});
+  body.require_keys({"waypoints"});
+  *change.mutable_itinerary() =
+      read_itinerary(view, body, find_area_limit(deployment, change.user()));
+  *change.mutable_position() =
+      customer::get_nominal_position(change.itinerary(), get_epoch(view.get_control().get_time()));
 }
 
 void read_release(const Deployment& /*deployment*/, const TableReader& /*body*/,
@@ -325,6 +337,7 @@ void add_terminal_routes(Router& router, ClusterView& view, WorkerPool& workers)
   add_user_route("PATCH", "", make_settings_reader(list_setting_keys({"release"})));
   add_user_route("DELETE", "", make_deletion_reader({}));
   add_user_route("PUT", "/position", make_settings_reader({"lat_deg", "lon_deg"}, {"lat_deg"}));
+  add_user_route("PUT", "/itinerary", std::bind_front(read_followed_itinerary, std::cref(view)));
   add_user_route("PUT", "/demand",
                  make_settings_reader({"demand_bps", "uplink_demand_bps"}, {"demand_bps"}));
   add_user_route("PUT", "/admission", read_request, HttpStatus::accepted);

@@ -54,16 +54,21 @@ Json describe_link(const Network& network, const wire::LinkSnapshot& link,
       {"ranges", std::move(ranges)}};
 }
 
-Json describe_reason(std::uint32_t reason) {
-  return reason == 0 ? Json() : Json(history::get_name(to_id<AdmissionReason>(reason)));
-}
-
-Json describe_bottleneck(const Network& network, const wire::UserSnapshot& snapshot) {
+Json describe_last_bottleneck(const Network& network, const wire::UserSnapshot& snapshot) {
   const std::uint32_t reason = to_index(AdmissionReason::no_capacity);
   if (!snapshot.has_bottleneck() ||
       (snapshot.reason() != reason && snapshot.change_refusal() != reason))
     return {};
-  const wire::Bottleneck& stored = snapshot.bottleneck();
+  return describe_bottleneck(network, snapshot.bottleneck());
+}
+
+}  // namespace
+
+Json describe_reason(std::uint32_t reason) {
+  return reason == 0 ? Json() : Json(history::get_name(to_id<AdmissionReason>(reason)));
+}
+
+Json describe_bottleneck(const Network& network, const wire::Bottleneck& stored) {
   Bottleneck bottleneck{to_id<BottleneckKind>(stored.kind())};
   if (stored.has_node_index()) bottleneck.node_index = stored.node_index();
   return {{"kind", get_bottleneck_name(bottleneck.kind)},
@@ -72,8 +77,6 @@ Json describe_bottleneck(const Network& network, const wire::UserSnapshot& snaps
 }
 
 double round_to_microdegree(double angle_deg) { return std::round(angle_deg * 1e6) / 1e6; }
-
-}  // namespace
 
 AdmissionReason get_current_reason(forecast::ProtectionCache& protection,
                                    const wire::UserSnapshot& snapshot) {
@@ -86,6 +89,19 @@ AdmissionReason get_current_reason(forecast::ProtectionCache& protection,
   return is_unprotected ? AdmissionReason::unprotected : AdmissionReason::none;
 }
 
+Json describe_terms(const wire::TerminalTerms& terms) {
+  const ContractRates rates = customer::to_service_terms(terms).get_rates();
+  return {{"min_rate_bps", rates.min_downlink_bps},
+          {"max_rate_bps", rates.max_downlink_bps},
+          {"min_uplink_bps", rates.min_uplink_bps},
+          {"max_uplink_bps", rates.max_uplink_bps},
+          {"priority", terms.priority()},
+          {"weight", terms.weight()},
+          {"max_links", terms.max_links()},
+          {"protection", protection_names[terms.dedicated_protection()]},
+          {"require_protection", terms.require_protection()}};
+}
+
 Json describe_terminal(ClusterView& view, const wire::UserSnapshot& snapshot) {
   const Deployment& deployment = view.get_deployment();
   const std::size_t population_index =
@@ -94,15 +110,13 @@ Json describe_terminal(ClusterView& view, const wire::UserSnapshot& snapshot) {
       snapshot.terminal_type_number() > 0
           ? snapshot.terminal_type_number()
           : deployment.world.get_user(to_id<UserId>(snapshot.user())).terminal_type_number;
-  const wire::TerminalTerms& terms = snapshot.terms();
-  const ContractRates rates = customer::to_service_terms(terms).get_rates();
   Json links = Json::array();
   for (const wire::LinkSnapshot& link : snapshot.links()) {
     // The terminal's machine can have loaded a newer network.
     if (link.access_node() < deployment.network.get_access_node_count())
       links.push_back(describe_link(deployment.network, link, snapshot));
   }
-  return {
+  Json state = {
       {"time_s", to_seconds(Time(snapshot.time_us()))},
       {"user", snapshot.user()},
       {"name", encode_optional(snapshot.name())},
@@ -110,27 +124,20 @@ Json describe_terminal(ClusterView& view, const wire::UserSnapshot& snapshot) {
       {"population", deployment.scenario.populations[population_index].name},
       {"terminal_type", encode_optional(deployment.network.get_terminal_type(type_number).name)},
       {"admission", snapshot.state()},
-      {"reason", describe_reason(to_index(get_current_reason(view.get_protection(), snapshot)))},
-      {"min_rate_bps", rates.min_downlink_bps},
-      {"max_rate_bps", rates.max_downlink_bps},
-      {"min_uplink_bps", rates.min_uplink_bps},
-      {"max_uplink_bps", rates.max_uplink_bps},
-      {"priority", terms.priority()},
-      {"weight", terms.weight()},
-      {"max_links", terms.max_links()},
-      {"protection", protection_names[terms.dedicated_protection()]},
-      {"require_protection", terms.require_protection()},
-      {"change_pending", snapshot.is_changing()},
-      {"change_refusal", describe_reason(snapshot.change_refusal())},
-      {"bottleneck", describe_bottleneck(deployment.network, snapshot)},
-      {"demand_bps", snapshot.demand_bps()},
-      {"uplink_demand_bps", snapshot.uplink_demand_bps()},
-      {"uplink_rate_bps", snapshot.uplink_rate_bps()},
-      {"lat_deg", round_to_microdegree(snapshot.position().lat_deg())},
-      {"lon_deg", round_to_microdegree(snapshot.position().lon_deg())},
-      {"is_stale", snapshot.is_stale()},
-      {"is_host_silent", snapshot.is_host_silent()},
-      {"links", std::move(links)}};
+      {"reason", describe_reason(to_index(get_current_reason(view.get_protection(), snapshot)))}};
+  state.update(describe_terms(snapshot.terms()));
+  state.update(Json{{"change_pending", snapshot.is_changing()},
+                    {"change_refusal", describe_reason(snapshot.change_refusal())},
+                    {"bottleneck", describe_last_bottleneck(deployment.network, snapshot)},
+                    {"demand_bps", snapshot.demand_bps()},
+                    {"uplink_demand_bps", snapshot.uplink_demand_bps()},
+                    {"uplink_rate_bps", snapshot.uplink_rate_bps()},
+                    {"lat_deg", round_to_microdegree(snapshot.position().lat_deg())},
+                    {"lon_deg", round_to_microdegree(snapshot.position().lon_deg())},
+                    {"is_stale", snapshot.is_stale()},
+                    {"is_host_silent", snapshot.is_host_silent()},
+                    {"links", std::move(links)}});
+  return state;
 }
 
 void reject_missing_terminal(const wire::UserSnapshot& snapshot, const Permission& permission) {

@@ -6,6 +6,12 @@
 
 namespace skylease::api {
 
+/// Returns null for `AdmissionReason::none`.
+Json describe_reason(std::uint32_t reason);
+Json describe_bottleneck(const Network& network, const wire::Bottleneck& stored);
+Json describe_terms(const wire::TerminalTerms& terms);
+double round_to_microdegree(double angle_deg);
+
 /// For an admitted user, returns whether it is `unprotected` at the position and time of
 /// `snapshot`. Otherwise returns the reason of its last answer.
 AdmissionReason get_current_reason(forecast::ProtectionCache& protection,

@@ -1,5 +1,6 @@
 #include "api_agent/api_agent.hpp"
 
+#include "api_agent/booking_sender.hpp"
 #include "api_agent/change_sender.hpp"
 #include "api_agent/terminal_reader.hpp"
 #include "customer/registry_members.hpp"
@@ -12,12 +13,14 @@ struct ApiAgent::Components {
         registry(endpoint, [&network] { return customer::list_registry_members(network); }),
         hosts(network, endpoint),
         changes(network, context, registry, hosts),
+        bookings(context, registry),
         reader(network, registry, hosts) {}
 
   rpc::Endpoint endpoint;
   rpc::LeaderClient registry;
   api_agent::HostClient hosts;
   api_agent::ChangeSender changes;
+  api_agent::BookingSender bookings;
   api_agent::TerminalReader reader;
   std::uint64_t query_count = 0;
   std::uint64_t malformed_message_count = 0;
@@ -32,6 +35,8 @@ void ApiAgent::handle_query(const wire::HostQuery& query, api_agent::AnswerHandl
   ++components_->query_count;
   if (query.has_change_terminals())
     return components_->changes.send_changes(query.change_terminals(), std::move(handler));
+  if (query.has_booking())
+    return components_->bookings.send_query(query.booking(), std::move(handler));
   components_->reader.read_terminals(query, std::move(handler));
 }
 
@@ -55,11 +60,13 @@ void ApiAgent::handle_timer() {
   components_->registry.handle_timer();
   components_->hosts.handle_timer();
   components_->changes.handle_timer();
+  components_->bookings.handle_timer();
 }
 
 Time ApiAgent::get_next_timer() const {
   return std::min({components_->endpoint.get_next_timer(), components_->registry.get_next_timer(),
-                   components_->hosts.get_next_timer(), components_->changes.get_next_timer()});
+                   components_->hosts.get_next_timer(), components_->changes.get_next_timer(),
+                   components_->bookings.get_next_timer()});
 }
 
 Metrics ApiAgent::get_metrics() const {

@@ -209,6 +209,28 @@ double count_users_in_worst_case(const std::vector<Links>& instants,
 
 }  // namespace
 
+double compute_growth_bound(const Network& network,
+                            const std::function<std::vector<MinimumClass>(Epoch)>& get_classes,
+                            Duration duration) {
+  std::vector<std::pair<double, Epoch>> ranking(get_epoch(duration) / grid_epochs);
+  const auto solve_instant = [&](std::pair<double, Epoch>& instant, bool has_failure) {
+    const std::vector<MinimumClass> classes = get_classes(instant.second);
+    const Links links = find_links(network, classes, instant.second);
+    instant.first = links.empty() ? unconstrained
+                    : has_failure ? count_users_in_worst_case({links}, classes, Ratio::same)
+                                  : count_users(links, classes, Ratio::same);
+    if (!links.empty()) instant.first /= sum_weights(classes);
+  };
+  tbb::parallel_for(std::size_t{0}, ranking.size(), [&](std::size_t index) {
+    ranking[index].second = static_cast<Epoch>(index) * grid_epochs;
+    solve_instant(ranking[index], /*has_failure=*/false);
+  });
+  std::ranges::sort(ranking);
+  ranking.resize(std::min(ranking.size(), screened_instant_count));
+  for (auto& instant : ranking) solve_instant(instant, /*has_failure=*/true);
+  return std::ranges::min(ranking).first;
+}
+
 MinimumBound compute_minimum_bound(const Network& network, std::span<const MinimumClass> classes,
                                    Duration horizon) {
   const std::vector<Links> instants = screen_instants(network, classes, horizon);

@@ -1,6 +1,7 @@
 // An upper bound on the minimums that admission control could accept.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "core/time.hpp"
@@ -28,5 +29,12 @@ struct MinimumBound {
 /// covers it. The counts are 0 if none ever does.
 MinimumBound compute_minimum_bound(const Network& network, std::span<const MinimumClass> classes,
                                    Duration horizon = {});
+
+/// Returns the factor by which the weights of `get_classes(epoch)`, which are counts of users, can
+/// grow and still fit in each epoch of `duration`, on the same grid and after the same loss.
+/// `get_classes` is called from several threads.
+double compute_growth_bound(const Network& network,
+                            const std::function<std::vector<MinimumClass>(Epoch)>& get_classes,
+                            Duration duration);
 
 }  // namespace skylease::bounds

@@ -171,6 +171,13 @@ struct NameRecord {
   std::string name;
 };
 
+/// All bookings of a customer from `epoch` on.
+struct BookingRecord {
+  Epoch epoch = 0;
+  UserId user{};
+  std::string booking_list;  ///< A `BookingList` of customer.proto.
+};
+
 /// An instance of a host with standbys starts or stops serving. Each file begins with its state.
 struct AssignmentRecord {
   Time time{};
@@ -203,6 +210,7 @@ class RecordSink {
   virtual void add_record(const ExternalRecord& record) = 0;
   /// Only the instances of a host with standbys record these.
   virtual void add_assignment(const AssignmentRecord& /*record*/) {}
+  virtual void add_bookings(const BookingRecord& /*record*/) {}
   /// No promise depends on names, so a sink may ignore them.
   virtual void add_name(const NameRecord& /*record*/) {}
 };

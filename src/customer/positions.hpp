@@ -9,6 +9,13 @@ inline LatLon to_lat_lon(const wire::TerminalPosition& position) {
   return {position.lat_deg(), position.lon_deg()};
 }
 
+inline wire::TerminalPosition to_wire_position(const LatLon& point) {
+  wire::TerminalPosition position;
+  position.set_lat_deg(point.lat_deg);
+  position.set_lon_deg(point.lon_deg);
+  return position;
+}
+
 inline TileId get_position_tile(const wire::TerminalPosition& position) {
   return get_tile(to_position(to_lat_lon(position)));
 }

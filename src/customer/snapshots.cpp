@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "customer/bookings.hpp"
 #include "customer/terminal_states.hpp"
 #include "customer/transitions.hpp"
 #include "customer/wire_terms.hpp"
@@ -34,7 +35,8 @@ wire::UserSnapshot describe_row(const wire::Customer& row, Time now) {
   snapshot.set_name(row.name());
   snapshot.set_fleet(row.fleet());
   snapshot.set_terminal_type_number(row.terminal_type_number());
-  *snapshot.mutable_position() = row.position();
+  *snapshot.mutable_position() =
+      row.has_itinerary() ? get_nominal_position(row.itinerary(), get_epoch(now)) : row.position();
   const ServiceTerms terms = is_admitted(row)          ? to_service_terms(row.decision().terms())
                              : row.has_desired_terms() ? to_service_terms(row.desired_terms())
                                                        : ServiceTerms{};

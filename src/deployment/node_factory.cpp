@@ -6,6 +6,7 @@
 #include "gateway/gateway.hpp"
 #include "registry/registry_node.hpp"
 #include "terminal_host/terminal_host.hpp"
+#include "world/booked_routes.hpp"
 
 namespace skylease {
 
@@ -19,7 +20,8 @@ std::unique_ptr<Node> make_node(const Network& network, const World* world, Node
     case Role::gateway:
       return make_gateway(network, options, context);
     case Role::registry:
-      return std::make_unique<registry::RegistryNode>(network, std::move(options), context);
+      return std::make_unique<registry::RegistryNode>(network, std::move(options), context,
+                                                      world ? make_route_table(*world) : nullptr);
     case Role::api_agent:
       return std::make_unique<ApiAgent>(network, options, context);
     case Role::terminal_host:

@@ -27,8 +27,8 @@ std::optional<GatewayId> find_site(const Network& network, NodeAddress address);
 /// Returns the zone of a gateway or a replica. Other nodes have none.
 std::optional<ZoneId> find_zone(const Network& network, NodeAddress address);
 
-/// Starts the state machine of `options.address`. Only a terminal host needs `world`; its node is
-/// a `TerminalHost`.
+/// Starts the state machine of `options.address`. A terminal host needs `world`, and is a
+/// `TerminalHost`. The registry needs it if a population has `book_route`.
 std::unique_ptr<Node> make_node(const Network& network, const World* world, NodeOptions options,
                                 NodeContext& context);
 

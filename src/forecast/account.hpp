@@ -91,6 +91,8 @@ struct TileAccount {
   bool awaits_scan = false;  ///< The last survey found room, but lacked local samples.
   bool is_covered = false;   ///< By a satellite, at some instant of the window.
   bool had_own_load = false;
+  /// Bookings have taken much of its capacity, so it is searched like a heavy tile.
+  bool has_heavy_bookings = false;
   Vec3 centre;
   Outlook outlook;  ///< Under `floors` it has only `min_path_count`, of the samples.
   Quota quota;

@@ -24,6 +24,10 @@ class AccountTable {
     }
     return *account;
   }
+  TileAccount* try_find_account(TileId tile) {
+    const auto entry = accounts_by_tile_.find(tile);
+    return entry == accounts_by_tile_.end() ? nullptr : entry->second;
+  }
   /// Returns the accounts whose centres are within a chord of `distance_km`, by ascending index.
   std::vector<TileAccount*> find_accounts_within(const Vec3& position, double distance_km) {
     std::vector<TileAccount*> accounts;

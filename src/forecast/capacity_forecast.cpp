@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "forecast/foreign_blocks.hpp"
+#include "forecast/quoter.hpp"
 #include "forecast/request_batches.hpp"
 #include "forecast/shortfall_monitor.hpp"
 
@@ -82,6 +83,7 @@ class CapacityForecast::Implementation {
     if (change == Change::restarted) {
       shortfall_monitor_.handle_restart();
       links_by_tile_group_.clear();
+      quoter.clear();
     }
     evaluator.get_gateway_pool().set_epoch(reservations.get_epoch());
     return reservations.is_window_complete();
@@ -90,6 +92,7 @@ class CapacityForecast::Implementation {
   forecast::Evaluator evaluator;
   forecast::Reservations& reservations = evaluator.get_reservations();
   forecast::RequestBatches batches{evaluator};
+  forecast::Quoter quoter{evaluator};
 
  private:
   struct Border {
@@ -144,6 +147,32 @@ std::vector<std::optional<AdmissionVerdict>> CapacityForecast::admit_requests(
   if (!implementation_->advance_window(epoch))
     return std::vector<std::optional<AdmissionVerdict>>(loads.size());
   return implementation_->batches.admit_requests(loads);
+}
+
+std::optional<Quote> CapacityForecast::try_quote_position(const AdmissionLoad& load, Epoch epoch) {
+  if (!implementation_->advance_window(epoch)) return std::nullopt;
+  return implementation_->quoter.quote_position(load);
+}
+
+std::optional<Quote> CapacityForecast::try_quote_itinerary(const BookedLoad& booking, Epoch epoch,
+                                                           bool needs_maximums) {
+  if (!implementation_->advance_window(epoch)) return std::nullopt;
+  return implementation_->quoter.quote_itinerary(booking, needs_maximums);
+}
+
+BookingHandle CapacityForecast::add_booking(const BookedLoad& booking) {
+  return implementation_->evaluator.add_booking(booking);
+}
+
+void CapacityForecast::remove_booking(BookingHandle handle) {
+  implementation_->reservations.get_booked_loads().remove_booking(handle);
+  implementation_->quoter.forget_refusals();
+}
+
+std::optional<std::vector<AreaCapacity>> CapacityForecast::try_list_fullest_areas(
+    std::size_t max_count, Epoch epoch) {
+  if (!implementation_->advance_window(epoch)) return std::nullopt;
+  return implementation_->quoter.list_fullest_areas(max_count);
 }
 
 void CapacityForecast::add_load(const AdmissionLoad& load) {

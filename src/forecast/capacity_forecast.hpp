@@ -15,6 +15,7 @@
 #include "forecast/horizon.hpp"
 #include "forecast/shortfall.hpp"
 #include "radio/link_budget.hpp"
+#include "topology/itinerary.hpp"
 #include "topology/network.hpp"
 
 namespace skylease {
@@ -41,6 +42,28 @@ struct AdmissionVerdict {
   Bottleneck bottleneck;  ///< Of `no_capacity`.
 
   bool operator==(const AdmissionVerdict&) const = default;
+};
+
+/// A minimum that is reserved along an itinerary, on satellites alone.
+struct BookedLoad {
+  AdmissionLoad load;  ///< It has no cell, and its tile is unused.
+  Itinerary itinerary;
+};
+
+enum class BookingHandle : std::uint32_t {};
+
+struct Quote {
+  AdmissionVerdict verdict;  ///< If it is admitted, its bottleneck is what limits `max_count`.
+  TileId tile{};             ///< The one that refuses, or else the one with the least room.
+  /// Estimates of how many such minimums fit, and of the highest downlink rate that fits for one.
+  std::uint32_t max_count = 0;
+  std::uint32_t max_rate_bps = 0;
+};
+
+struct AreaCapacity {
+  TileId tile{};
+  double spare_rate_kbps = 0;  ///< The further minimums that fit in the tile, in clear sky.
+  double used_share = 0;       ///< Of the tile's capacity, also by its neighbours and by bookings.
 };
 
 /// The keys of `TileLoad` from here on belong to ground cells. `tile_count` itself is no key.
@@ -95,6 +118,20 @@ class CapacityForecast {
   /// was not added, and needs another call. The loads of one tile are decided in order.
   std::vector<std::optional<AdmissionVerdict>> admit_requests(std::span<const AdmissionLoad> loads,
                                                               Epoch epoch);
+
+  /// These two reserve nothing, and have bounded work like `try_evaluate_request`. The verdict at a
+  /// position is the one that `admit_requests` would give.
+  std::optional<Quote> try_quote_position(const AdmissionLoad& load, Epoch epoch);
+  /// Leaves the maximums of the result 0 unless `needs_maximums`.
+  std::optional<Quote> try_quote_itinerary(const BookedLoad& booking, Epoch epoch,
+                                           bool needs_maximums);
+  /// Unconditional. `booking` must stay valid until its removal.
+  BookingHandle add_booking(const BookedLoad& booking);
+  void remove_booking(BookingHandle handle);
+  /// Returns the heaviest tile of each of the `max_count` heaviest tile groups, the fullest first.
+  /// The figures can be 10 s old. The work is bounded, like that of a quote.
+  std::optional<std::vector<AreaCapacity>> try_list_fullest_areas(std::size_t max_count,
+                                                                  Epoch epoch);
 
   /// Unconditional, in constant time.
   void add_load(const AdmissionLoad& load);

@@ -78,7 +78,7 @@ Evaluation Evaluator::evaluate_request(const AdmissionLoad& load, const Survey* 
   TileAccount& account = find_account(load.tile);
   const bool fits_cell = update_demand(account, load, 1);
   const Evaluation evaluation =
-      !region_ ? evaluate_minimum(account, load, survey)
+      !region_ ? evaluate_minimum(account, load, reservations_.try_reserve(account, survey))
                : evaluate_best_effort(account, load, fits_cell, survey, !keeps_load);
   if (keeps_load && evaluation.verdict && evaluation.verdict->admitted) {
     handle_load_change(account, 1);
@@ -105,13 +105,12 @@ void Evaluator::continue_scan(const AdmissionLoad& load) {
   update_demand(account, load, -1);
 }
 
-Evaluation Evaluator::evaluate_minimum(TileAccount& account, const AdmissionLoad& load,
-                                       const Survey* survey) {
-  const Fit fit = reservations_.try_reserve(account, survey);
+Evaluation Evaluator::evaluate_minimum(TileAccount& account, const AdmissionLoad& load, Fit fit,
+                                       const BookingScope& scope) {
   if (fit == Fit::needs_survey) return {.fit = fit};
   if (!account.is_covered && !load.cell) return make_refusal(AdmissionReason::no_coverage);
   const bool is_protected =
-      has_protection(account, load.cell ? 1 + load.backup_cell.has_value() : 0);
+      has_protection(account.outlook, load.cell ? 1 + load.backup_cell.has_value() : 0);
   if (!is_protected && load.terms.require_protection)
     return make_refusal(AdmissionReason::no_protection);
   const auto refuse_for = [&](Bottleneck bottleneck) {
@@ -123,8 +122,7 @@ Evaluation Evaluator::evaluate_minimum(TileAccount& account, const AdmissionLoad
   if (const std::optional<Bottleneck> bottleneck = test_other_limits(account, load))
     return refuse_for(*bottleneck);
   // The ledgers name a single gateway, so their refusal takes precedence.
-  if (gateway_pool_.get_excess_share() > 0 &&
-      (fit != Fit::exceeds_limit || !needs_satellites(account, load)))
+  if (exceeds_gateways(scope) && (fit != Fit::exceeds_limit || !needs_satellites(account, load)))
     return refuse_for({BottleneckKind::gateway});
   if (!needs_satellites(account, load) || fit == Fit::fits)
     return {AdmissionVerdict{true,
@@ -133,8 +131,16 @@ Evaluation Evaluator::evaluate_minimum(TileAccount& account, const AdmissionLoad
   return refuse_for(account.bottleneck);
 }
 
-bool Evaluator::has_protection(const TileAccount& account, int cell_count) const {
-  return account.outlook.min_path_count + cell_count >= 2 && gateway_pool_.has_spare_gateway();
+bool Evaluator::exceeds_gateways(const BookingScope& scope) {
+  if (!gateway_pool_.is_limited()) return false;
+  const EpochRange range = scope.ranges.empty()
+                               ? EpochRange{reservations_.get_epoch(), Lifetime::unbounded}
+                               : EpochRange{scope.ranges.front().start, scope.ranges.back().end};
+  return gateway_pool_.get_excess_share(reservations_.get_booked_loads().find_peak_kbps(range)) > 0;
+}
+
+bool Evaluator::has_protection(const Outlook& outlook, int cell_count) const {
+  return outlook.min_path_count + cell_count >= 2 && gateway_pool_.has_spare_gateway();
 }
 
 std::optional<Bottleneck> Evaluator::test_other_limits(const TileAccount& account,
@@ -148,7 +154,7 @@ std::optional<Bottleneck> Evaluator::test_other_limits(const TileAccount& accoun
       return Bottleneck{BottleneckKind::uplink, outlook.sparsest_epoch};
     if (const std::optional<AccessNodeId> cell = cell_budgets_.find_full_backup(load))
       return Bottleneck{BottleneckKind::cell, outlook.sparsest_epoch, to_index(*cell)};
-  } else if (const BottleneckKind kind = test_link_limit(account, load);
+  } else if (const BottleneckKind kind = test_link_limit(account.outlook, load);
              kind != BottleneckKind::none) {
     return Bottleneck{kind, outlook.tightest.epoch};
   }
@@ -170,14 +176,13 @@ Evaluation Evaluator::evaluate_best_effort(TileAccount& account, const Admission
                                                       : AdmissionReason::no_coverage);
 }
 
-BottleneckKind Evaluator::test_link_limit(const TileAccount& account,
-                                          const AdmissionLoad& load) const {
+BottleneckKind Evaluator::test_link_limit(const Outlook& outlook, const AdmissionLoad& load) const {
   double beam_bps = 0;
   double rate_bps = 0;
   for (int rank = 0; rank < std::min<int>(load.terms.max_links, max_links_per_user); ++rank) {
-    const double link_bps = unit_costs_.get_beam_rate_bps(load, account.outlook.link_snrs_db[rank]);
+    const double link_bps = unit_costs_.get_beam_rate_bps(load, outlook.link_snrs_db[rank]);
     beam_bps += link_bps;
-    rate_bps += std::min(link_bps, 1000 * account.outlook.min_feeder_kbps);
+    rate_bps += std::min(link_bps, 1000 * outlook.min_feeder_kbps);
   }
   if (load.terms.min_rate_bps <= rate_bps) return BottleneckKind::none;
   return load.terms.min_rate_bps <= beam_bps ? BottleneckKind::feeder : BottleneckKind::downlink;
@@ -186,12 +191,12 @@ BottleneckKind Evaluator::test_link_limit(const TileAccount& account,
 LinkOutlook Evaluator::get_link_outlook(const AdmissionLoad& load, int cell_count) {
   const TileAccount& account = find_account(load.tile);
   const bool uses_satellites = account.is_covered && needs_satellites(account, load);
-  return {
-      .is_covered = account.outlook.min_path_count + cell_count > 0,
-      .is_protected = has_protection(account, cell_count) &&
-                      (uses_satellites || !cell_budgets_.find_full_backup(load)),
-      .fits_link_limit = !uses_satellites || test_link_limit(account, load) == BottleneckKind::none,
-      .epoch = account.outlook.sparsest_epoch};
+  return {.is_covered = account.outlook.min_path_count + cell_count > 0,
+          .is_protected = has_protection(account.outlook, cell_count) &&
+                          (uses_satellites || !cell_budgets_.find_full_backup(load)),
+          .fits_link_limit =
+              !uses_satellites || test_link_limit(account.outlook, load) == BottleneckKind::none,
+          .epoch = account.outlook.sparsest_epoch};
 }
 
 double Evaluator::count_spare_users(const AdmissionLoad& load) {

@@ -32,10 +32,10 @@ void GatewayPool::update_user(const ServiceTerms& terms, const UserCost& cost, i
   if (has_dedicated_copy(terms)) copy_kbps_ += sign * cost.backhaul_kbps;
 }
 
-double GatewayPool::get_excess_share() const {
-  if (minimum_kbps_ <= surviving_kbps_ && minimum_kbps_ + copy_kbps_ <= capacity_kbps_) return 0;
-  return 1 -
-         std::min(surviving_kbps_ / minimum_kbps_, capacity_kbps_ / (minimum_kbps_ + copy_kbps_));
+double GatewayPool::get_excess_share(double booked_kbps) const {
+  const double rate_kbps = minimum_kbps_ + booked_kbps;
+  if (rate_kbps <= surviving_kbps_ && rate_kbps + copy_kbps_ <= capacity_kbps_) return 0;
+  return 1 - std::min(surviving_kbps_ / rate_kbps, capacity_kbps_ / (rate_kbps + copy_kbps_));
 }
 
 }  // namespace skylease::forecast

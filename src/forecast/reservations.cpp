@@ -37,7 +37,8 @@ Reservations::Reservations(const Network& network, const Tunables& tunables,
       has_dense_sky_(beam_reach_.get_mean_satellites_in_view() >
                      tunables.load_limits.dense_sky_satellite_count),
       surveyor_(window_, has_dense_sky_),
-      accounts_(constraint) {}
+      accounts_(constraint),
+      booked_shares_(network, tunables, booked_loads_, surveyor_) {}
 
 std::size_t Reservations::get_work_scale() const {
   return is_whole_network_ ? std::clamp<std::size_t>(network_.regions.size(), 1, max_work_scale)
@@ -53,6 +54,7 @@ ForecastWindow::Change Reservations::advance_window(Epoch epoch) {
   if (window_.is_outdated()) {
     is_window_complete_ = false;
     beam_reach_.handle_network_change();
+    booked_loads_.clear_caches();
   }
   if (epoch <= epoch_ && is_window_complete_) return Change::none;
   epoch_ = std::max(epoch_, epoch);
@@ -79,6 +81,7 @@ void Reservations::handle_demand_change(const TileAccount& account) {
       {account.centre, static_cast<float>(shortfall), account.index, get_tile_group(account.tile)});
   backlog_revision_ += shortfall > 0 && account.get_required() > account.quota.reserved;
   if (growth > 0) backlog_.record_added_load(beam_reach_, account.centre, growth);
+  if (growth > 0) booked_loads_.record_growth(account.tile, growth);
 }
 
 void Reservations::run_background_work() {
@@ -104,9 +107,10 @@ void Reservations::handle_mass_release() {
   for (TileAccount& account : accounts_) account.quota.may_have_room = true;
 }
 
-std::vector<Survey> Reservations::survey_tiles(std::span<TileAccount* const> accounts) {
+std::vector<Survey> Reservations::survey_tiles(std::span<TileAccount* const> accounts,
+                                               bool needs_own_search) {
   growths_.clear();
-  return surveyor_.survey_tiles(accounts, epoch_);
+  return surveyor_.survey_tiles(accounts, epoch_, needs_own_search);
 }
 
 void Reservations::update_limit(const Survey& survey) {
@@ -157,28 +161,65 @@ Fit Reservations::try_reserve(TileAccount& account, const Survey* survey,
                               bool needs_current_limit) {
   if (survey == nullptr)
     return test_quota(account, needs_current_limit).value_or(Fit::needs_survey);
+  BookedShare share;
+  const Fit fit = test_survey(*survey, {}, share);
+  if (fit != Fit::fits) return fit;
+  // Only a refusal after a survey reclaims released quota.
+  account.quota.may_have_room = true;
+  account.quota.is_verified = true;
+  grow_surveyed_quota(*survey);
+  return Fit::fits;
+}
+
+Fit Reservations::test_survey(const Survey& survey, const BookingScope& scope, BookedShare& share) {
+  TileAccount& account = *survey.account;
   Quota& quota = account.quota;
   quota.is_verified = false;
   quota.may_have_room = false;
   account.awaits_scan = false;
-  update_limit(*survey);
+  update_limit(survey);
   const bool lacks_samples = needs_scan(account);
   if (lacks_samples) local_sampler_.apply_scanned_limit(account);
   const double required = account.get_required();
+  share = {};
+  if (required <= quota.limit) {
+    share = booked_shares_.find_share(survey, scope, epoch_);
+    if (share.epoch && share.load > quota.limit / 4 &&
+        !std::exchange(account.has_heavy_bookings, true))
+      return Fit::needs_survey;
+    const bool may_err = share.epoch && !has_dense_sky_ && !lacks_samples;
+    quota.limit =
+        std::max(0.0, quota.limit - share.load - (may_err ? compute_sampling_error(survey) : 0));
+  } else if (!lacks_samples) {
+    local_sampler_.record_refusal(account);
+  }
   if (required > quota.limit) {
-    if (!lacks_samples) local_sampler_.record_refusal(account);
-    if (is_whole_network_) account.bottleneck = find_bottleneck(*survey);
+    if (is_whole_network_) account.bottleneck = find_bottleneck(survey);
+    if (share.epoch) account.bottleneck.epoch = *share.epoch;
     handle_refusal(account);
     return Fit::exceeds_limit;
   }
   if (reserve_for_competitors(account, required)) return Fit::needs_survey;
   account.awaits_scan = lacks_samples;
-  if (lacks_samples) return Fit::needs_scan;
-  // Only a refusal after a survey reclaims released quota.
-  quota.may_have_room = true;
-  quota.is_verified = true;
-  grow_surveyed_quota(*survey);
-  return Fit::fits;
+  return lacks_samples ? Fit::needs_scan : Fit::fits;
+}
+
+void Reservations::refresh_limit(TileAccount& account, const BookingScope& scope,
+                                 bool needs_own_search) {
+  const std::vector<Survey> surveys = survey_tiles(std::array{&account}, needs_own_search);
+  update_limit(surveys.front());
+  local_sampler_.apply_scanned_limit(account);
+  const BookedShare share = booked_shares_.find_share(surveys.front(), scope, epoch_);
+  const double error = has_dense_sky_ ? 0 : compute_sampling_error(surveys.front());
+  account.quota.limit = std::max(0.0, account.quota.limit - share.load - error);
+  account.bottleneck = find_bottleneck(surveys.front());
+  if (share.epoch) account.bottleneck.epoch = *share.epoch;
+}
+
+void Reservations::expire_quota(TileAccount& account) {
+  account.quota.is_verified = false;
+  account.quota.may_have_room = true;
+  if (account.quota.reserved > account.get_required()) rebuilds_.handle_demand_change();
 }
 
 void Reservations::handle_refusal(const TileAccount& account) {
@@ -232,6 +273,7 @@ void Reservations::grow_surveyed_quota(const Survey& survey) {
   const double growth = grow_quota(survey);
   growths_.push_back({survey.account->centre, growth});
   local_sampler_.record_growth(*survey.account, growth);
+  booked_loads_.record_growth(survey.account->tile, growth);
   handle_demand_change(*survey.account);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "forecast/backlog.hpp"
+#include "forecast/booked_share.hpp"
 #include "forecast/local_sampler.hpp"
 #include "forecast/rebuild_cycle.hpp"
 #include "forecast/shortfall_search.hpp"
@@ -21,6 +22,7 @@ class Reservations {
   AccountTable& get_accounts() { return accounts_; }
   ForecastWindow& get_window() { return window_; }
   BeamReach& get_beam_reach() { return beam_reach_; }
+  BookedLoads& get_booked_loads() { return booked_loads_; }
   bool has_dense_sky() const { return has_dense_sky_; }
   Epoch get_epoch() const { return epoch_; }
   bool is_window_complete() const { return is_window_complete_; }
@@ -39,7 +41,15 @@ class Reservations {
   void continue_urgent_rebuild();
 
   /// It ends the validity of earlier surveys.
-  std::vector<Survey> survey_tiles(std::span<TileAccount* const> accounts);
+  std::vector<Survey> survey_tiles(std::span<TileAccount* const> accounts,
+                                   bool needs_own_search = false);
+  /// Tests the demand of the surveyed account, which need not be in the table, and reserves nothing
+  /// for it. The account's limit then excludes `share`, which the bookings of `scope` take.
+  Fit test_survey(const Survey& survey, const BookingScope& scope, BookedShare& share);
+  /// Surveys `account` and updates its limit in the same way, but starts no scan or rebuild.
+  void refresh_limit(TileAccount& account, const BookingScope& scope, bool needs_own_search);
+  /// Makes the next request in the tile of `account` survey it, and returns its unused quota soon.
+  void expire_quota(TileAccount& account);
   /// If the demand of `account` fits, its quota then covers the demand. `survey` is null, or of
   /// `account` with about this demand. With `needs_current_limit`, the limit of a tile that fits is
   /// then about current.
@@ -87,6 +97,8 @@ class Reservations {
   TileSurveyor surveyor_;
   AccountTable accounts_;
   std::vector<Growth> growths_;  ///< Since the oldest valid survey.
+  BookedLoads booked_loads_{beam_reach_, window_.get_constraint()};
+  BookedShareFinder booked_shares_;
   Backlog backlog_;
   std::uint64_t backlog_revision_ = 0;  ///< Counts the minimums that have exceeded their quota.
   LocalSampler local_sampler_{network_, beam_reach_, window_, accounts_};

@@ -178,8 +178,7 @@ bool TileSurveyor::has_many_paths(TileId tile) {
   return entry->second > int{sparse_path_count} + in_line_satellite_count;
 }
 
-std::vector<Survey> TileSurveyor::survey_tiles(std::span<TileAccount* const> accounts, Epoch epoch,
-                                               bool needs_own_search) {
+std::vector<Survey> TileSurveyor::start_surveys(std::span<TileAccount* const> accounts) {
   discard_outdated_instants();
   // The parallel tasks fill these entries, but insert none.
   std::vector<Survey> surveys;
@@ -197,6 +196,27 @@ std::vector<Survey> TileSurveyor::survey_tiles(std::span<TileAccount* const> acc
     }
   }
   window_.add_tiles(tiles);
+  return surveys;
+}
+
+std::vector<Survey> TileSurveyor::survey_links(std::span<TileAccount* const> accounts,
+                                               const TileAccount& model) {
+  std::vector<Survey> surveys = start_surveys(accounts);
+  for (Survey& survey : surveys) {
+    TileAccount& account = *survey.account;
+    account.outlook = model.outlook;
+    account.quota.efficiency = get_efficiency(account.demand.get_profiles().minimum,
+                                              account.demand.get_backhaul_kbps().minimum,
+                                              model.quota.efficiency[reference_bin]);
+    survey.regular_links = find_regular_links(window_, account.tile, account.centre);
+    list_instants(survey);
+  }
+  return surveys;
+}
+
+std::vector<Survey> TileSurveyor::survey_tiles(std::span<TileAccount* const> accounts, Epoch epoch,
+                                               bool needs_own_search) {
+  std::vector<Survey> surveys = start_surveys(accounts);
   // Adjacent tiles read the same frames and ledger entries.
   std::vector<Survey*> sorted_surveys(surveys.size());
   std::ranges::transform(surveys, sorted_surveys.begin(), [](Survey& survey) { return &survey; });
@@ -205,18 +225,18 @@ std::vector<Survey> TileSurveyor::survey_tiles(std::span<TileAccount* const> acc
   const Workers& workers = window_.get_workers();
   workers.run_tasks(groups.size(), window_.get_satellite_count(),
                     [&](std::size_t index) { find_joint_links(groups[index]); });
-  workers.run_tasks(surveys.size(), search_work_factor * window_.get_satellite_count(),
-                    [&](std::size_t index) {
-                      Survey& survey = *sorted_surveys[index];
-                      list_instants(survey);
-                      update_coverage(survey, epoch);
-                      if (survey.account->constraint == Constraint::floors) {
-                        survey_floors(survey);
-                      } else {
-                        survey_minimums(survey, epoch, needs_own_search);
-                      }
-                      survey.free_capacity = find_free_capacity(survey);
-                    });
+  workers.run_tasks(
+      surveys.size(), search_work_factor * window_.get_satellite_count(), [&](std::size_t index) {
+        Survey& survey = *sorted_surveys[index];
+        list_instants(survey);
+        update_coverage(survey, epoch);
+        if (survey.account->constraint == Constraint::floors) {
+          survey_floors(survey);
+        } else {
+          survey_minimums(survey, epoch, needs_own_search || survey.account->has_heavy_bookings);
+        }
+        survey.free_capacity = find_free_capacity(survey);
+      });
   return surveys;
 }
 
@@ -445,7 +465,7 @@ Bottleneck find_bottleneck(const Survey& survey) {
   const Quota& quota = account.quota;
   // The limit that binds has at most this much more room than the tightest.
   constexpr double tolerance = 1.01;
-  const double excess_load = account.get_required() - quota.limit;
+  const double excess_load = std::max(0.0, account.get_required() - quota.limit);
   const auto [free_capacity, instant] = find_fullest_instant(survey);
   const bool is_alone = instant == nullptr || quota.limit >= account.outlook.surviving_capacity;
   Bottleneck bottleneck = is_alone ? BeamLedger(Constraint::minimums)

@@ -48,6 +48,9 @@ class TileSurveyor {
   /// `needs_own_search` it finds `outlook.tightest` exactly, however small the minimums are.
   std::vector<Survey> survey_tiles(std::span<TileAccount* const> accounts, Epoch epoch,
                                    bool needs_own_search = false);
+  /// Finds only the links and efficiencies of `accounts`, which take the outlook of `model`.
+  std::vector<Survey> survey_links(std::span<TileAccount* const> accounts,
+                                   const TileAccount& model);
   /// True if a survey would find more than `sparse_path_count` paths whatever the in-line events,
   /// which takes far less time to find out.
   bool has_many_paths(TileId tile);
@@ -67,6 +70,8 @@ class TileSurveyor {
   };
 
   void discard_outdated_instants();
+  /// Prepares the window for `accounts`, and returns their empty surveys.
+  std::vector<Survey> start_surveys(std::span<TileAccount* const> accounts);
   /// `surveys` are in one tile group.
   void find_joint_links(std::span<Survey* const> surveys) const;
   void list_instants(Survey& survey) const;

@@ -30,6 +30,7 @@ enum class BlockType : std::uint8_t {
   floors,
   gateway_leases,
   assignments,
+  bookings = 64,
   opening_marker = 128,  ///< The rows before it repeat the state that the previous file ended in.
   closing_marker,     ///< The rows after it are still open, and the next file records them again.
   checkpoint_marker,  ///< Only in a checkpoint file, as its first block.

@@ -32,7 +32,8 @@ template <typename Record>
 void HistoryWriter::buffer_record(const Record& record) {
   auto& rows = std::get<std::vector<Record>>(rows_);
   rows.push_back(record);
-  if (rows.size() < history::max_block_rows) return;
+  // One customer's bookings can take 8 kB, and a block at most 256 kB.
+  if (rows.size() < (std::is_same_v<Record, BookingRecord> ? 16 : history::max_block_rows)) return;
   std::string bytes;
   move_rows_to_block(rows, bytes);
   write_bytes(bytes);
@@ -49,6 +50,7 @@ void HistoryWriter::add_record(const EpochRecord& record) { buffer_record(record
 void HistoryWriter::add_record(const GeneratorLagRecord& record) { buffer_record(record); }
 void HistoryWriter::add_record(const ExternalRecord& record) { buffer_record(record); }
 void HistoryWriter::add_record(const LedgerRecord& record) { buffer_record(record); }
+void HistoryWriter::add_bookings(const BookingRecord& record) { buffer_record(record); }
 void HistoryWriter::add_name(const NameRecord& record) { buffer_record(record); }
 
 void HistoryWriter::add_record(const PlanRecord& record) {

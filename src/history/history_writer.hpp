@@ -41,6 +41,7 @@ class HistoryWriter : public RecordSink {
   void add_record(const ExternalRecord& record) override;
   void add_record(const LedgerRecord& record);
   void add_assignment(const AssignmentRecord& record) override;
+  void add_bookings(const BookingRecord& record) override;
   void add_name(const NameRecord& record) override;
 
   /// Whether a reply since the last `flush` did anything but accept a region's highest term again.
@@ -68,7 +69,8 @@ class HistoryWriter : public RecordSink {
              std::vector<GrantRecord>, std::vector<PlanRecord>, std::vector<EpochRecord>,
              std::vector<GeneratorLagRecord>, std::vector<ExternalRecord>,
              std::vector<LedgerRecord>, std::vector<NameRecord>, std::vector<FloorRecord>,
-             std::vector<GatewayLeaseRecord>, std::vector<AssignmentRecord>>
+             std::vector<GatewayLeaseRecord>, std::vector<AssignmentRecord>,
+             std::vector<BookingRecord>>
       rows_;
 };
 

@@ -128,6 +128,12 @@ struct Schema<NameRecord> {
   static auto tie_columns(auto& row) { return std::tie(row.user, row.name); }
 };
 
+template <>
+struct Schema<BookingRecord> {
+  static constexpr BlockType block_type = BlockType::bookings;
+  static auto tie_columns(auto& row) { return std::tie(row.epoch, row.user, row.booking_list); }
+};
+
 template <typename Record>
 inline constexpr std::size_t version_1_column_count = SIZE_MAX;
 template <>

@@ -15,6 +15,14 @@ struct CapacityRefusal {
   Bottleneck bottleneck;
 };
 
+inline wire::Bottleneck encode_bottleneck(const Bottleneck& bottleneck) {
+  wire::Bottleneck message;
+  message.set_kind(to_index(bottleneck.kind));
+  message.set_epoch(bottleneck.epoch);
+  if (bottleneck.node_index) message.set_node_index(*bottleneck.node_index);
+  return message;
+}
+
 /// Keeps the bottleneck of a customer's request until its region has committed the refusal, so that
 /// neither ledgers nor the terminals' protocol carry it. A new leader starts without any.
 class BottleneckTable {
@@ -25,14 +33,10 @@ class BottleneckTable {
   void complete_decision(UserId user, wire::Decision& decision) {
     const auto entry = refusals_.find(user);
     if (entry == refusals_.end() || entry->second.sequence > decision.sequence()) return;
-    const auto [kind, epoch, node_index] = entry->second.bottleneck;
     const std::uint32_t reason = to_index(AdmissionReason::no_capacity);
     if (entry->second.sequence == decision.sequence() &&
         (decision.reason() == reason || decision.change_refusal() == reason)) {
-      wire::Bottleneck& bottleneck = *decision.mutable_bottleneck();
-      bottleneck.set_kind(to_index(kind));
-      bottleneck.set_epoch(epoch);
-      if (node_index) bottleneck.set_node_index(*node_index);
+      *decision.mutable_bottleneck() = encode_bottleneck(entry->second.bottleneck);
     }
     refusals_.erase(entry);
   }

@@ -8,6 +8,9 @@
 namespace skylease::registry {
 namespace {
 
+/// Bounds the time by which the routes of one call delay other requests.
+constexpr std::size_t max_routes_per_call = 64;
+
 bool has_destination(const LedgerEntry& entry) { return entry.state != LedgerState::admitted; }
 
 }  // namespace
@@ -34,10 +37,12 @@ void ChargedForecast::count_load(Charge& charge, const std::optional<AdmissionLo
   charge.load = load;
 }
 
-void ChargedForecast::replace_load(Charge& charge, const std::optional<AdmissionLoad>& load) {
-  if (charge.load == load) return;
-  if (charge.load) forecast_.remove_load(*charge.load);
-  if (load) forecast_.add_load(*load);
+void ChargedForecast::replace_load(Charge& charge, const std::optional<AdmissionLoad>& load,
+                                   bool is_booked) {
+  if (charge.load == load && charge.is_booked == is_booked) return;
+  if (charge.load && !charge.is_booked) forecast_.remove_load(*charge.load);
+  if (load && !is_booked) forecast_.add_load(*load);
+  charge.is_booked = is_booked;
   count_load(charge, load);
 }
 
@@ -47,7 +52,36 @@ void ChargedForecast::update_load(Charge& charge) {
       has_destination(entry) ? find_charge(entry.destination, entry.user) : nullptr;
   const bool is_superseded =
       arrival && arrival != &charge && arrival->entry.get_version() >= entry.get_version();
-  replace_load(charge, is_superseded ? std::nullopt : std::optional(make_load(entry)));
+  replace_load(charge, is_superseded ? std::nullopt : std::optional(make_load(entry)),
+               bookings_.find_cover(entry, epoch_).has_value());
+}
+
+boost::container::small_vector<ChargedForecast::Charge*, 2> ChargedForecast::list_charges(
+    UserId user) {
+  boost::container::small_vector<Charge*, 2> charges;
+  for (auto& [region, own] : regions_) {
+    if (const auto found = own.charges.find(user); found != own.charges.end())
+      charges.push_back(&found->second);
+  }
+  return charges;
+}
+
+void ChargedForecast::set_bookings(UserId user, const wire::BookingList& list) {
+  bookings_.set_bookings(user, list, epoch_);
+  for (Charge* const charge : list_charges(user)) update_load(*charge);
+}
+
+// A terminal needs either its booking or the capacity at its present position, but never both.
+std::optional<Quote> ChargedForecast::try_book(UserId user, wire::Booking& booking) {
+  const auto charges = list_charges(user);
+  for (Charge* const charge : charges) {
+    booking.set_loss_db(charge->entry.loss_db);
+    booking.set_uplink_loss_db(charge->entry.uplink_loss.to_db());
+    replace_load(*charge, std::nullopt);
+  }
+  const std::optional<Quote> quote = bookings_.try_book(user, booking, epoch_);
+  for (Charge* const charge : charges) update_load(*charge);
+  return quote;
 }
 
 boost::container::small_vector<RegionId, 2> ChargedForecast::list_sources(UserId user) const {
@@ -76,10 +110,13 @@ void ChargedForecast::store_charge(RegionId region, const LedgerEntry& entry,
     if (has_destination(entry)) sources_.emplace(user, region);
     if (entry.state == LedgerState::transferred)
       departures_.emplace(entry.destination, user, region);
+    bookings_.update_route(user, &entry, epoch_);
     update_load(charge);
   } else {
     replace_load(charge, std::nullopt);
     own.charges.erase(user);
+    if (!bookings_.is_empty() && list_charges(user).empty())
+      bookings_.update_route(user, nullptr, epoch_);
   }
   for (const RegionId source : list_sources(user)) update_load(*find_charge(source, user));
 }
@@ -178,6 +215,20 @@ std::optional<AdmissionVerdict> ChargedForecast::admit_increase(RegionId region,
   return verdict;
 }
 
+void ChargedForecast::hold_booked_request(RegionId region, const LedgerEntry& request) {
+  const Charge* const charge = find_charge(region, request.user);
+  change_charge(region, make_hold(request, charge ? &charge->entry : nullptr));
+}
+
+std::optional<AdmissionVerdict> ChargedForecast::admit_route(RegionId region,
+                                                             const LedgerEntry& request,
+                                                             const BookedLoad& route) {
+  const std::optional<Quote> quote = bookings_.try_quote_route(request.user, route, epoch_);
+  if (!quote) return std::nullopt;
+  if (quote->verdict.admitted) hold_booked_request(region, request);
+  return quote->verdict;
+}
+
 std::vector<std::optional<AdmissionVerdict>> ChargedForecast::admit_requests(
     std::span<const std::pair<RegionId, LedgerEntry>> requests, Epoch epoch) {
   charge_work(Work::forecast_request, requests.size());
@@ -185,10 +236,18 @@ std::vector<std::optional<AdmissionVerdict>> ChargedForecast::admit_requests(
   std::vector<AdmissionLoad> loads;
   std::vector<std::size_t> indexes;
   bool has_time = true;
+  std::size_t route_count = 0;
   for (std::size_t index = 0; index < requests.size(); ++index) {
     const auto& [region, request] = requests[index];
     Charge* const charge = find_charge(region, request.user);
-    if (!charge) {
+    if (bookings_.has_route(request.user, epoch_)) {
+      if (route_count++ >= max_routes_per_call) continue;
+      verdicts[index] = admit_route(region, request, bookings_.make_route(request, epoch_));
+      if (!verdicts[index]) route_count = max_routes_per_call;
+    } else if (const auto reason = bookings_.find_cover(request, epoch_)) {
+      hold_booked_request(region, request);
+      verdicts[index] = {true, *reason};
+    } else if (!charge) {
       loads.push_back(make_load(request));
       indexes.push_back(index);
     } else if (has_time) {
@@ -203,6 +262,13 @@ std::vector<std::optional<AdmissionVerdict>> ChargedForecast::admit_requests(
     if (verdict && verdict->admitted) change_charge(region, request, loads[rank]);
   }
   return verdicts;
+}
+
+void ChargedForecast::advance_bookings(Epoch epoch) {
+  epoch_ = epoch;
+  for (const UserId user : bookings_.advance_epoch(epoch)) {
+    for (Charge* const charge : list_charges(user)) update_load(*charge);
+  }
 }
 
 void ChargedForecast::advance_epoch(Epoch epoch) {

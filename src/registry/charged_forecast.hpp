@@ -5,6 +5,7 @@
 #include <set>
 
 #include "forecast/cells.hpp"
+#include "registry/booked_users.hpp"
 #include "registry/charge_table.hpp"
 
 namespace skylease::registry {
@@ -16,8 +17,13 @@ class ChargedForecast {
   /// By region, in order.
   using Changes = std::map<RegionId, std::vector<LedgerEntry>>;
 
-  ChargedForecast(const Network& network, const Tunables& tunables, const ForecastHorizon& horizon)
-      : forecast_(network, tunables, horizon), cells_(network, horizon) {}
+  ChargedForecast(const Network& network, const Tunables& tunables, const ForecastHorizon& horizon,
+                  RouteSource routes = {})
+      : forecast_(network, tunables, horizon),
+        cells_(network, horizon),
+        bookings_(forecast_, tunables, std::move(routes), horizon.end) {}
+  ChargedForecast(const ChargedForecast&) = delete;
+  ChargedForecast& operator=(const ChargedForecast&) = delete;
 
   /// Adds the charges of the replicated table.
   void inherit_charges(std::span<const std::pair<RegionId, LedgerEntry>> charges);
@@ -38,15 +44,25 @@ class ChargedForecast {
       std::span<const std::pair<RegionId, LedgerEntry>> requests, Epoch epoch);
   void advance_epoch(Epoch epoch);
 
+  /// Sets the epoch that decides which charges a booking covers. Call it before the other methods.
+  void advance_bookings(Epoch epoch);
+  // See `BookedUsers` for these.
+  void set_bookings(UserId user, const wire::BookingList& list);
+  /// A user that is charged books at its measured loss.
+  std::optional<Quote> try_book(UserId user, wire::Booking& booking);
+  AdmissionLoad make_load(const LedgerEntry& entry);
+
   Changes take_changes() { return std::exchange(changes_, {}); }
   CapacityForecast& get_forecast() { return forecast_; }
   /// Returns the sum of the minimums that the forecast has.
   std::uint64_t get_charged_rate_bps() const { return charged_rate_bps_; }
+  std::uint64_t get_booked_rate_bps() const { return bookings_.get_booked_rate_bps(); }
 
  private:
   struct Charge {
     LedgerEntry entry;
-    std::optional<AdmissionLoad> load;  ///< What the forecast has.
+    std::optional<AdmissionLoad> load;  ///< What the forecast has, unless `is_booked`.
+    bool is_booked = false;             ///< A booking in the forecast covers `load`.
     std::uint32_t reading_count = 0;    ///< Of the region, at the last report.
   };
 
@@ -56,9 +72,15 @@ class ChargedForecast {
   };
 
   Charge* find_charge(RegionId region, UserId user);
-  AdmissionLoad make_load(const LedgerEntry& entry);
   void count_load(Charge& charge, const std::optional<AdmissionLoad>& load);
-  void replace_load(Charge& charge, const std::optional<AdmissionLoad>& load);
+  void replace_load(Charge& charge, const std::optional<AdmissionLoad>& load,
+                    bool is_booked = false);
+  /// Returns the charges of `user` in all regions.
+  boost::container::small_vector<Charge*, 2> list_charges(UserId user);
+  /// Returns a refusal, or else charges the hold `request` of a user that books `route`.
+  std::optional<AdmissionVerdict> admit_route(RegionId region, const LedgerEntry& request,
+                                              const BookedLoad& route);
+  void hold_booked_request(RegionId region, const LedgerEntry& request);
   void update_load(Charge& charge);
   /// Returns the regions whose charges of `user` name a destination.
   boost::container::small_vector<RegionId, 2> list_sources(UserId user) const;
@@ -73,6 +95,8 @@ class ChargedForecast {
 
   CapacityForecast forecast_;
   forecast::CellLocator cells_;
+  BookedUsers bookings_;
+  Epoch epoch_ = 0;
   std::map<RegionId, RegionCharges> regions_;
   std::set<std::pair<UserId, RegionId>> sources_;
   /// The destination, user and source of each charge in the state `transferred`.

@@ -4,6 +4,7 @@
 
 #include <stdexcept>
 
+#include "customer/bookings.hpp"
 #include "customer/transitions.hpp"
 
 namespace skylease::registry {
@@ -17,10 +18,11 @@ template <typename Message>
 Message decode_message(std::string_view bytes) {
   Message message;
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
-      message.format_version() != log_format_version) {
+      message.format_version() < log_format_version ||
+      message.format_version() > format_version_with_bookings) {
     throw std::runtime_error(fmt::format(
-        "the registry's log has a record of {} bytes with format version {}, expected {}",
-        bytes.size(), message.format_version(), log_format_version));
+        "the registry's log has a record of {} bytes with format version {}, expected {} to {}",
+        bytes.size(), message.format_version(), log_format_version, format_version_with_bookings));
   }
   return message;
 }
@@ -69,15 +71,25 @@ const wire::IdentifierRange* CustomerTable::find_range(std::uint32_t user) const
   return &std::prev(next)->second;
 }
 
+Outcome CustomerTable::apply_keyed_operation(std::uint64_t key, Time time, const auto& apply) {
+  if (const std::optional<Outcome> earlier = outcomes_.find_outcome(key)) return *earlier;
+  const Outcome outcome = apply();
+  if (outcome.kind != Kind::blocked) outcomes_.add_outcome(key, time, outcome);
+  return outcome;
+}
+
 Outcome CustomerTable::apply_operation(const wire::RegistryOperation& operation, Time time) {
   switch (operation.body_case()) {
-    case wire::RegistryOperation::kChange: {
-      const std::uint64_t key = operation.change().change().idempotency_key();
-      if (const std::optional<Outcome> earlier = outcomes_.find_outcome(key)) return *earlier;
-      const Outcome outcome = apply_change(operation.change(), time);
-      if (outcome.kind != Kind::blocked) outcomes_.add_outcome(key, time, outcome);
-      return outcome;
+    case wire::RegistryOperation::kChange:
+    case wire::RegistryOperation::kItineraryChange: {
+      const wire::ChangeOperation& change =
+          operation.has_change() ? operation.change() : operation.itinerary_change();
+      return apply_keyed_operation(change.change().idempotency_key(), time,
+                                   [&] { return apply_change(change, time); });
     }
+    case wire::RegistryOperation::kBooking:
+      return apply_keyed_operation(operation.booking().change().idempotency_key(), time,
+                                   [&] { return apply_booking(operation.booking(), time); });
     case wire::RegistryOperation::kDecision:
       apply_decision(operation.decision());
       break;
@@ -159,6 +171,12 @@ Outcome CustomerTable::apply_change(const wire::ChangeOperation& operation, Time
     editor.move_terminal(change.position(), to_id<TileId>(operation.tile()),
                          to_id<RegionId>(operation.tile_region()), get_epoch(time) + 1,
                          operation.crosses_edge());
+    row.clear_itinerary();
+    if (change.has_itinerary()) *row.mutable_itinerary() = change.itinerary();
+  }
+  if (change.deletes_terminal()) {
+    row.clear_itinerary();
+    if (row.has_booking_list()) row.mutable_booking_list()->clear_bookings();
   }
   if (change.releases_admission() || change.deletes_terminal()) editor.release_admission();
   row.set_is_deleted(change.deletes_terminal());
@@ -168,6 +186,30 @@ Outcome CustomerTable::apply_change(const wire::ChangeOperation& operation, Time
   if (!previous_name.empty() && (row.is_deleted() || row.name() != previous_name))
     released_names_[previous_name] = row.revision();
   return outcome;
+}
+
+Outcome CustomerTable::apply_booking(const wire::BookingOperation& operation, Time time) {
+  snapshot_format_version_ = format_version_with_bookings;
+  const wire::BookingChange& change = operation.change();
+  const auto user = to_id<UserId>(change.user());
+  std::optional<wire::Customer> row = rows_.find_row(user);
+  if (!row) return {Kind::absent, user};
+  if (row->is_deleted()) return {Kind::deleted, user};
+  if (operation.is_refused()) return {Kind::refused, user};
+  customer::apply_booking_change(change, get_epoch(time), *row->mutable_booking_list());
+  commit_row(*row);
+  return {Kind::applied, user};
+}
+
+void CustomerTable::index_bookings(const wire::Customer& row) {
+  const auto user = to_id<UserId>(row.user());
+  snapshot_format_version_ = format_version_with_bookings;
+  if (const std::optional<wire::Customer> previous = rows_.find_row(user)) {
+    for (const wire::Booking& booking : previous->booking_list().bookings())
+      booking_users_.erase(booking.id());
+  }
+  for (const wire::Booking& booking : row.booking_list().bookings())
+    booking_users_[booking.id()] = user;
 }
 
 void CustomerTable::apply_decision(const wire::DecisionOperation& operation) {
@@ -211,6 +253,7 @@ void CustomerTable::commit_row(wire::Customer& row) {
 
 void CustomerTable::store_row(const wire::Customer& row, std::uint64_t previous_revision) {
   const auto user = to_id<UserId>(row.user());
+  if (row.has_booking_list() || row.has_itinerary()) index_bookings(row);
   rows_.store_row(row);
   Feed& feed = feeds_[network_->get_terminal_host(user)];
   feed.erase(previous_revision);
@@ -246,7 +289,7 @@ std::string CustomerTable::finish_snapshot() {
   while (!continue_snapshot()) {
   }
   wire::RegistrySnapshot remainder;
-  remainder.set_format_version(log_format_version);
+  remainder.set_format_version(snapshot_format_version_);
   for (const auto& [first_user, range] : ranges_) *remainder.add_ranges() = range;
   for (const auto& [term, revision] : last_revisions_) {
     wire::FeedCursor& end = *remainder.add_term_ends();
@@ -289,6 +332,7 @@ wire::RegistrySnapshot CustomerTable::load_snapshot(std::string_view bytes) {
   outcomes_.decode_outcomes(snapshot.outcomes());
   for (const wire::HostAssignment& entry : snapshot.assignments()) raise_assignment(entry);
   is_new_cluster_ = snapshot.is_new_cluster();
+  snapshot_format_version_ = snapshot.format_version();
   for (const wire::ReleasedName& released : snapshot.released_names())
     released_names_[released.name()] = released.revision();
   return snapshot;

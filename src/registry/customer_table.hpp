@@ -11,6 +11,7 @@
 namespace skylease::registry {
 
 inline constexpr std::uint32_t log_format_version = 1;
+inline constexpr std::uint32_t format_version_with_bookings = 2;
 
 /// The registry's replicated state machine: the only writer of customers.
 class CustomerTable {
@@ -39,6 +40,11 @@ class CustomerTable {
   const wire::IdentifierRange* find_range(std::uint32_t user) const;
   /// Returns the users that are refused, or await a decision.
   const boost::unordered_flat_set<UserId>& get_pending_users() const { return pending_users_; }
+  /// Returns the user of each booking, by its identifier.
+  const std::map<std::uint64_t, UserId>& get_booking_users() const { return booking_users_; }
+  std::optional<Outcome> find_outcome(std::uint64_t key) const {
+    return outcomes_.find_outcome(key);
+  }
   bool contains_key(std::uint64_t key) const { return outcomes_.find_outcome(key).has_value(); }
   Assignment get_assignment(TerminalHostId host) const {
     return assignments_.contains(host) ? assignments_.at(host) : 0;
@@ -59,6 +65,9 @@ class CustomerTable {
   Outcome apply_operation(const wire::RegistryOperation& operation, Time time);
   Outcome apply_change(const wire::ChangeOperation& operation, Time time);
   Outcome find_target(const wire::ChangeOperation& operation, wire::Customer& row) const;
+  Outcome apply_keyed_operation(std::uint64_t key, Time time, const auto& apply);
+  Outcome apply_booking(const wire::BookingOperation& operation, Time time);
+  void index_bookings(const wire::Customer& row);
   void apply_decision(const wire::DecisionOperation& operation);
   void apply_restatement(const wire::RestateOperation& operation);
   void raise_assignment(const wire::HostAssignment& assignment);
@@ -74,6 +83,8 @@ class CustomerTable {
   RangeMap ranges_;
   std::map<TerminalHostId, Assignment> assignments_;
   boost::unordered_flat_set<UserId> pending_users_;
+  std::map<std::uint64_t, UserId> booking_users_;
+  std::uint32_t snapshot_format_version_ = log_format_version;
   OutcomeCache outcomes_;
   /// With the revision of their release, until that is visible. Another terminal can take one only
   /// afterwards, or two hosts could show it at once.

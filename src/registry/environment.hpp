@@ -6,6 +6,7 @@
 #include "registry/customer_table.hpp"
 #include "registry/unacknowledged_changes.hpp"
 #include "rpc/endpoint.hpp"
+#include "topology/itinerary.hpp"
 
 namespace skylease::specification {
 class Table;
@@ -24,9 +25,15 @@ struct Environment {
   Tunables tunables;
   Time run_end;
   const specification::Table& specification;
-  std::uint64_t loaded_layout_version = 0;  ///< Of `network`, as far as the launcher has said.
+  std::shared_ptr<const RouteTable> routes;  ///< Null if no population has `book_route`.
+  std::uint64_t loaded_layout_version = 0;   ///< Of `network`, as far as the launcher has said.
 
   Time get_time() const { return context.get_time(); }
+  bool is_on_outside_host(std::uint32_t user) const {
+    const wire::IdentifierRange* const range = table.find_range(user);
+    const auto first_row = range ? find_row(to_id<UserId>(range->first_user())) : std::nullopt;
+    return first_row && first_row->has_enrolment();
+  }
   std::optional<wire::Customer> find_row(UserId user) const {
     return table.get_rows().find_row(user);
   }

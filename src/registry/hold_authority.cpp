@@ -13,12 +13,12 @@ constexpr std::size_t change_budget_bytes = raft::max_entry_bytes - 192;
 }  // namespace
 
 HoldAuthority::HoldAuthority(const Network& network, const Tunables& tunables, Time run_end,
-                             Term term, bool is_complete)
+                             Term term, bool is_complete, RouteSource routes)
     : network_(network),
       monitors_shortfalls_(run_end >= min_monitored_run_duration),
       term_(term),
       is_complete_(is_complete),
-      charges_(network, tunables, {run_end}) {}
+      charges_(network, tunables, {run_end}, std::move(routes)) {}
 
 void HoldAuthority::apply_report(const RegionReport& report) {
   const RegionId region = report.region;
@@ -104,6 +104,8 @@ void HoldAuthority::run_batch(HoldBatch& batch) {
   CapacityForecast& forecast = charges_.get_forecast();
   while (!is_cancelled_ && !forecast.is_window_complete()) charges_.advance_epoch(epoch_);
   if (is_cancelled_) return;
+  charges_.advance_bookings(epoch_);
+  apply_booking_rows(batch.bookings, charges_);
   charges_.inherit_charges(std::exchange(batch.inherited_charges, {}));
   for (const RegionReport& report : batch.reports) apply_report(report);
   for (const RegionReport& report : batch.reports) {
@@ -113,9 +115,11 @@ void HoldAuthority::run_batch(HoldBatch& batch) {
   const std::vector<RegionId> unread_regions = list_unread_regions(epoch_);
   is_complete_ = unread_regions.empty();
   decide_requests(unread_regions, batch);
+  if (is_complete_) decide_booking_requests(batch.bookings, charges_, epoch_);
   encode_changes(batch);
   batch.unread_ledger_count = unread_regions.size();
   batch.charged_rate_bps = charges_.get_charged_rate_bps();
+  batch.booked_rate_bps = charges_.get_booked_rate_bps();
   if (!is_periodic) return;
   charges_.advance_epoch(epoch_);
   if (monitors_shortfalls_ && is_complete_) batch.shortfalls = forecast.monitor_shortfalls();

@@ -6,6 +6,7 @@
 #include "core/node.hpp"
 #include "forecast/borders.hpp"
 #include "protocol/charge_calls.pb.h"
+#include "registry/booking_batch.hpp"
 #include "registry/bottleneck_table.hpp"
 #include "registry/charged_forecast.hpp"
 
@@ -32,6 +33,7 @@ struct HoldBatch {
   Epoch epoch = 0;
   std::vector<std::pair<RegionId, LedgerEntry>> inherited_charges;
   std::vector<RegionReport> reports;
+  BookingBatch bookings;
 
   /// They must be committed before any of `results` is sent.
   std::vector<wire::ChargeChanges> changes;
@@ -40,6 +42,7 @@ struct HoldBatch {
   bool has_undecided_requests = false;
   std::size_t unread_ledger_count = 0;
   std::uint64_t charged_rate_bps = 0;
+  std::uint64_t booked_rate_bps = 0;
   std::optional<std::vector<Shortfall>> shortfalls;
 };
 
@@ -48,7 +51,7 @@ class HoldAuthority {
  public:
   /// `is_complete`: the inherited charges include every admitted minimum.
   HoldAuthority(const Network& network, const Tunables& tunables, Time run_end, Term term,
-                bool is_complete);
+                bool is_complete, RouteSource routes = {});
 
   void run_batch(HoldBatch& batch);
   void cancel_work() { is_cancelled_ = true; }

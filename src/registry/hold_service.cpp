@@ -36,14 +36,17 @@ std::optional<RegionReport> decode_report(RegionId region, const wire::ChargeCal
 }  // namespace
 
 HoldService::HoldService(const Environment& environment, ProposalQueue& proposals,
-                         BottleneckTable& bottlenecks, bool is_new_cluster)
+                         BottleneckTable& bottlenecks, BookingService& bookings,
+                         bool is_new_cluster)
     : environment_(environment),
       proposals_(proposals),
       bottlenecks_(bottlenecks),
+      bookings_(bookings),
       authority_(std::make_shared<HoldAuthority>(
           environment.network, environment.tunables, environment.run_end,
           environment.replica.get_term(),
-          is_new_cluster || environment.charges.is_complete(environment.replica.get_term()))) {}
+          is_new_cluster || environment.charges.is_complete(environment.replica.get_term()),
+          environment.routes)) {}
 
 bool HoldService::handle_call(const rpc::Ticket& ticket, const std::string& request) {
   wire::ChargeCall call;
@@ -123,9 +126,10 @@ void HoldService::start_task() {
   if (!is_copying()) {
     input.inherited_charges = std::exchange(inherited_charges_, {});
     take_calls(input);
+    input.bookings = bookings_.take_batch();
   }
-  const bool is_urgent =
-      !input.inherited_charges.empty() || !input.reports.empty() || has_undecided_requests_;
+  const bool is_urgent = !input.bookings.is_empty() || !input.inherited_charges.empty() ||
+                         !input.reports.empty() || has_undecided_requests_;
   if (!is_urgent && input.epoch <= last_task_epoch_) return;
   last_task_epoch_ = std::max(last_task_epoch_, input.epoch);
   const auto batch = std::make_shared<HoldBatch>(std::move(input));
@@ -147,10 +151,12 @@ void HoldService::finish_task() {
   has_undecided_requests_ = batch.has_undecided_requests;
   unread_ledger_count_ = batch.unread_ledger_count;
   charged_rate_bps_ = batch.charged_rate_bps;
+  booked_rate_bps_ = batch.booked_rate_bps;
   if (batch.shortfalls) shortfalls_ = std::move(batch.shortfalls);
   for (const CapacityRefusal& refusal : batch.refusals) {
     if (environment_.table.get_rows().contains(refusal.user)) bottlenecks_.add_refusal(refusal);
   }
+  bookings_.finish_batch(batch.bookings);
   const auto queue_results = [this, results = std::move(batch.results),
                               ids = std::move(task.sessions)](Outcome) {
     for (const auto& [region, result] : results) {

@@ -3,6 +3,7 @@
 #include <future>
 #include <memory>
 
+#include "registry/booking_service.hpp"
 #include "registry/hold_authority.hpp"
 #include "registry/proposal_queue.hpp"
 
@@ -14,7 +15,7 @@ class HoldService {
  public:
   /// `is_new_cluster`: no ledger precedes the registry.
   HoldService(const Environment& environment, ProposalQueue& proposals,
-              BottleneckTable& bottlenecks, bool is_new_cluster);
+              BottleneckTable& bottlenecks, BookingService& bookings, bool is_new_cluster);
   HoldService(const HoldService&) = delete;
   HoldService& operator=(const HoldService&) = delete;
   ~HoldService() { authority_->cancel_work(); }
@@ -30,6 +31,7 @@ class HoldService {
   /// Returns where minimums will not fit, once this term has forecast that.
   const std::optional<std::vector<Shortfall>>& get_shortfalls() const { return shortfalls_; }
   std::uint64_t get_charged_rate_bps() const { return charged_rate_bps_; }
+  std::uint64_t get_booked_rate_bps() const { return booked_rate_bps_; }
   /// Counts the regions near which no minimum is admitted until they have stated their ledgers.
   std::size_t get_unread_ledger_count() const { return unread_ledger_count_; }
 
@@ -70,6 +72,7 @@ class HoldService {
   const Environment& environment_;
   ProposalQueue& proposals_;
   BottleneckTable& bottlenecks_;
+  BookingService& bookings_;
   std::shared_ptr<HoldAuthority> authority_;
   std::map<RegionId, Session> sessions_;
   std::size_t inherited_shard_count_ = 0;
@@ -81,6 +84,7 @@ class HoldService {
   bool has_undecided_requests_ = false;
   std::size_t unread_ledger_count_ = 0;
   std::uint64_t charged_rate_bps_ = 0;
+  std::uint64_t booked_rate_bps_ = 0;
   std::optional<std::vector<Shortfall>> shortfalls_;
 };
 

@@ -145,8 +145,12 @@ void HostFeed::answer_poll(TerminalHostId id, Host& host, Time now) {
   wire::FeedPage page;
   if (host.has_ranges) {
     *page.mutable_cursor() = table.get_cursor();
-    for (; next != feed.end() && page.rows_size() < max_rows_per_page; ++next)
-      page.add_rows()->assign(table.get_rows().get_encoded_row(next->second));
+    // A row with bookings can have several kilobytes.
+    for (std::size_t byte_count = 0; next != feed.end() && page.rows_size() < max_rows_per_page &&
+                                     byte_count < rpc::max_message_bytes / 2;
+         ++next) {
+      byte_count += page.add_rows()->assign(table.get_rows().get_encoded_row(next->second)).size();
+    }
     page.set_is_complete(next == feed.end());
     if (!page.is_complete()) page.mutable_cursor()->set_revision(std::prev(next)->first);
     page.set_grants_read_lease(page.is_complete() && may_grant_lease);

@@ -11,7 +11,7 @@ constexpr Duration batch_interval = 2ms;
 
 Leadership::Leadership(const Environment& environment, bool is_first_start)
     : environment_(environment),
-      holds_(environment, proposals_, bottlenecks_,
+      holds_(environment, proposals_, bottlenecks_, bookings_,
              is_first_start && environment.table.get_cursor().term() == 0) {
   if (!is_first_start || environment.table.get_cursor().term() > 0) return;
   wire::RegistryOperation operation;
@@ -22,6 +22,8 @@ Leadership::Leadership(const Environment& environment, bool is_first_start)
 bool Leadership::handle_call(const rpc::Ticket& ticket, const wire::RegistryCall& call) {
   if (ticket.caller.role == Role::api_agent && call.has_specification())
     return specification_.handle_call(ticket, call.specification());
+  if (ticket.caller.role == Role::api_agent && call.query().has_booking())
+    return bookings_.handle_query(ticket, call.query().booking());
   if (ticket.caller.role == Role::api_agent)
     return call.has_query() && queries_.handle_query(ticket, call.query());
   if (ticket.caller.role != Role::terminal_host) return false;
@@ -49,13 +51,14 @@ void Leadership::handle_timer() {
     auditor_.handle_timer();
     driver_.handle_timer();
     queries_.handle_timer();
+    bookings_.handle_timer();
     holds_.handle_timer();
   }
   proposals_.flush_operations(feed_.get_visible_revision());
   next_timer_ = std::clamp(is_serving() ? driver_.get_next_timer() : infinite_time,
                            last_timer_ + batch_interval, last_timer_ + idle_tick_interval);
   if (queries_.has_queued_changes()) next_timer_ = last_timer_ + batch_interval;
-  if (holds_.is_busy()) next_timer_ = last_timer_ + batch_interval;
+  if (holds_.is_busy() || bookings_.is_busy()) next_timer_ = last_timer_ + batch_interval;
 }
 
 }  // namespace skylease::registry

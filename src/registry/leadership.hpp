@@ -18,7 +18,10 @@ class Leadership {
   bool is_serving() const { return environment_.table.get_cursor().term() == term_; }
   /// Requires `is_serving()`. Returns false if `call` is invalid, or not allowed for its caller.
   bool handle_call(const rpc::Ticket& ticket, const wire::RegistryCall& call);
-  void handle_row(const wire::Customer& row) { driver_.handle_row(row); }
+  void handle_row(const wire::Customer& row) {
+    driver_.handle_row(row);
+    bookings_.handle_row(row);
+  }
   void handle_outcome(Outcome outcome) { proposals_.handle_outcome(outcome); }
   /// Call after each event of the replica or the endpoint.
   void finish_event();
@@ -42,6 +45,7 @@ class Leadership {
   BottleneckTable bottlenecks_;
   RequestDriver driver_{environment_, proposals_, feed_, regions_, bottlenecks_};
   LedgerAuditor auditor_{environment_, proposals_, regions_, driver_};
+  BookingService bookings_{environment_, proposals_, feed_};
   HoldService holds_;
   Time last_timer_ = environment_.get_time();
   Time next_timer_ = last_timer_;

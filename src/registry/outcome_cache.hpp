@@ -13,7 +13,7 @@ namespace skylease::registry {
 /// The result of one operation of the log.
 struct Outcome {
   /// The values are stored. `blocked` is not final: the change had no effect, and can be repeated.
-  enum class Kind : std::uint8_t { applied, absent, deleted, name_taken, blocked };
+  enum class Kind : std::uint8_t { applied, absent, deleted, name_taken, blocked, refused };
 
   Kind kind = Kind::applied;
   UserId user{};  ///< With `name_taken`, the owner of the name.

@@ -5,6 +5,7 @@
 #include <memory>
 #include <ranges>
 
+#include "customer/bookings.hpp"
 #include "customer/positions.hpp"
 #include "customer/snapshots.hpp"
 #include "customer/terminal_states.hpp"
@@ -30,6 +31,7 @@ bool is_valid(const wire::TerminalChange& change) {
   return change.idempotency_key() != 0 && change.ByteSizeLong() <= max_change_bytes &&
          (change.has_position() || !change.has_creation()) && std::abs(position.lat_deg()) <= 90 &&
          std::abs(position.lon_deg()) <= 360 &&
+         (!change.has_itinerary() || customer::is_valid(change.itinerary())) &&
          (!change.has_requested_terms() ||
           (terms.max_links() >= 1 && terms.max_links() <= max_links_per_user));
 }
@@ -69,7 +71,8 @@ void QueryService::commit_changes(const rpc::Ticket& ticket, const wire::Termina
       continue;
     }
     wire::RegistryOperation operation;
-    *operation.mutable_change() = std::get<wire::ChangeOperation>(std::move(prepared));
+    *(change.has_itinerary() ? operation.mutable_itinerary_change() : operation.mutable_change()) =
+        std::get<wire::ChangeOperation>(std::move(prepared));
     std::uint32_t* const creation_count =
         change.has_creation() ? &pending_creation_counts_[operation.change().range_first_user()]
                               : nullptr;
@@ -110,6 +113,8 @@ QueryService::OperationOrError QueryService::prepare_change(const wire::Terminal
                       "the name can belong to a terminal that the registry has not imported yet, "
                       "which needs every terminal host and a leader in every region");
   }
+  if (change.has_itinerary() && environment_.is_on_outside_host(change.user()))
+    return make_error(HostAnswer::CONFLICT, "a terminal of an outside host follows no itinerary");
   if (change.has_position()) {
     const TileId tile = customer::get_position_tile(change.position());
     operation.set_tile(to_index(tile));
@@ -249,6 +254,7 @@ HostAnswer QueryService::describe_outcome(const std::string& name, Outcome outco
     case Outcome::Kind::name_taken:
       return make_error(HostAnswer::CONFLICT,
                         fmt::format("name = \"{}\": user {} already has this name", name, user));
+    case Outcome::Kind::refused:
     case Outcome::Kind::blocked:
       return make_error(HostAnswer::UNAVAILABLE,
                         "a concurrent change has taken the identifier, or still releases the name");

@@ -16,7 +16,8 @@ constexpr Duration leadership_record_interval = 1s;
 
 }  // namespace
 
-RegistryNode::RegistryNode(const Network& network, NodeOptions options, NodeContext& context)
+RegistryNode::RegistryNode(const Network& network, NodeOptions options, NodeContext& context,
+                           RouteSource routes)
     : network_(network),
       context_(context),
       address_(options.address),
@@ -32,10 +33,10 @@ RegistryNode::RegistryNode(const Network& network, NodeOptions options, NodeCont
                 .timeout_extension = customer::get_registry_timeout_extension(network)},
                std::exchange(options.disk, {}), *this, context.get_time()),
       endpoint_(context, options.address, std::bind_front(&RegistryNode::handle_call, this)),
-      environment_{network_,      context_,         replica_,
-                   endpoint_,     table_,           unacknowledged_changes_,
-                   charges_,      options.tunables, options.run_end,
-                   specification_} {}
+      environment_{network_,       context_,         replica_,
+                   endpoint_,      table_,           unacknowledged_changes_,
+                   charges_,       options.tunables, options.run_end,
+                   specification_, std::move(routes)} {}
 
 CustomerTable RegistryNode::make_table() {
   return {network_, std::bind_front(&RegistryNode::handle_row, this)};
@@ -255,6 +256,7 @@ Metrics RegistryNode::get_metrics() const {
       {"importing_hosts", leadership_ ? leadership_->get_importer().count_unfinished_imports() : 0},
       {"users_without_row", leadership_ ? leadership_->get_auditor().count_users_without_row() : 0},
       {"charged_minimum_bps", leadership_ ? leadership_->get_holds().get_charged_rate_bps() : 0},
+      {"booked_minimum_bps", leadership_ ? leadership_->get_holds().get_booked_rate_bps() : 0},
       {"unread_ledgers", leadership_ ? leadership_->get_holds().get_unread_ledger_count() : 0},
       {"malformed_messages_total", malformed_message_count_}};
 }

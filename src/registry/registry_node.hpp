@@ -12,7 +12,8 @@ namespace skylease::registry {
 class RegistryNode final : public Node, private raft::Host {
  public:
   /// `network` and `context` must outlive the node.
-  RegistryNode(const Network& network, NodeOptions options, NodeContext& context);
+  RegistryNode(const Network& network, NodeOptions options, NodeContext& context,
+               RouteSource routes = {});
 
   void handle_message(const Envelope& envelope, std::string_view payload) override;
   void handle_timer() override;

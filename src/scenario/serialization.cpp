@@ -69,7 +69,7 @@ BOOST_DESCRIBE_STRUCT(PopulationSpec, (),
                        demand_kbps, demand_distribution, pareto_shape, activity, activity_start_s,
                        on_s, off_s, arrival_s, departure_s, listed_users, customer_host_count,
                        terminal_type_number, min_uplink_kbps, min_uplink_fraction, max_uplink_kbps,
-                       uplink_ratio, uplink_demand_kbps))
+                       uplink_ratio, uplink_demand_kbps, book_route))
 BOOST_DESCRIBE_STRUCT(FadeSpec, (), (start, end, area, loss_db, blocked, speed_kmh, heading_deg))
 BOOST_DESCRIBE_STRUCT(RunSpec, (),
                       (start, duration, warmup, seed, max_generator_lag_ms, users_per_host,
@@ -96,7 +96,7 @@ using nlohmann::json;
 /// Version 2 added `listed_users`, and version 3 lifetimes, revisions, gateway moves, customers,
 /// service classes, service changes and interference. Version 4 added backhaul limits; the
 /// `capacity_gbps` of older versions limited nothing. Version 5 added the radio members of
-/// payloads, terminal types and the uplink.
+/// payloads, terminal types, the uplink and `book_route`.
 constexpr int format_version = 5;
 
 bool has_uplink(const PopulationSpec& spec) {
@@ -111,6 +111,7 @@ bool has_uplink(const PopulationSpec& spec) {
 /// Returns the lowest version, from 3, whose programs read all of `scenario`.
 int get_required_version(const Scenario& scenario) {
   if (!scenario.terminal_types.empty() || std::ranges::any_of(scenario.populations, has_uplink) ||
+      std::ranges::any_of(scenario.populations, &PopulationSpec::book_route) ||
       !std::ranges::all_of(scenario.payloads, &Payload::has_default_radio))
     return 5;
   const bool has_limits = !scenario.payloads.empty() ||

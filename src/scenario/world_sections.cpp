@@ -59,6 +59,9 @@ void read_movement(const TableReader& table, PopulationSpec& spec) {
   spec.heading_deg = table.read_number("heading_deg", heading_range_deg);
   assign_present(spec.vehicle_count,
                  table.read_integer("vehicles", {1, static_cast<double>(spec.count)}));
+  assign_present(spec.book_route, table.read_bool("book_route"));
+  if (spec.book_route && spec.speed_kmh == 0)
+    table.reject_key("book_route", "this key requires a population with speed_kmh above 0");
 }
 
 void read_uplink_fraction(const TableReader& table, PopulationSpec& spec) {
@@ -147,6 +150,7 @@ void read_populations(const Documents& documents, Scenario& scenario) {
                                            "speed_kmh",
                                            "heading_deg",
                                            "vehicles",
+                                           "book_route",
                                            "terminal_type",
                                            "min_rate_share",
                                            "min_rate_kbps",

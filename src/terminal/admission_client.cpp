@@ -453,7 +453,24 @@ bool AdmissionClient::update_hysteresis(UserId user, const Observation& observat
   return false;
 }
 
+void AdmissionClient::apply_booked_rank(Terminal& terminal, const Observation& observation) {
+  AdmissionState& admission = terminal.admission;
+  // The end of the booking counts as an entry, wherever the terminal is then.
+  entry_positions_.erase(terminal.user);
+  const auto rank_epoch = static_cast<std::uint32_t>(std::max<Epoch>(
+      admission.token.admission_epoch,
+      std::min<Epoch>(observation.booked_epoch,
+                      std::max<Epoch>(admission.entry_epoch, observation.crossing_epoch))));
+  admission.crossing_epoch = std::min(admission.crossing_epoch, rank_epoch);
+  if (rank_epoch == admission.get_rank_epoch()) return;
+  admission.entry_epoch = rank_epoch;
+  changes_.mark_changed(terminal.user);
+  if (admission.terms.min_rate_bps > 0 && admission.get_token())
+    record_answer(make_current_answer(terminal), AdmissionEvent::admitted);
+}
+
 void AdmissionClient::update_entry_epoch(Terminal& terminal, const Observation& observation) {
+  if (observation.booked_epoch > 0) return apply_booked_rank(terminal, observation);
   AdmissionState& admission = terminal.admission;
   const bool is_in_hysteresis =
       observation.moves_on_command && update_hysteresis(terminal.user, observation);

@@ -75,6 +75,7 @@ class AdmissionClient {
   void start_sequence(Terminal& terminal, Phase phase);
   /// Returns true if `user` has stayed within `entry_hysteresis_km` of its last entry.
   bool update_hysteresis(UserId user, const Observation& observation);
+  void apply_booked_rank(Terminal& terminal, const Observation& observation);
   void finish_release(Terminal& terminal);
   void follow_redirect(Terminal& terminal, RegionId region);
 

@@ -41,6 +41,8 @@ struct Observation {
   bool moves_on_command = false;
   std::uint32_t cell_set_hash = 0;  ///< Of the cells that cover a terminal that can move.
   float uplink_loss_db = 0;         ///< See `UplinkLoss`.
+  /// If positive, the terminal is within a booking, and no entry ranks it later than this epoch.
+  std::uint32_t booked_epoch = 0;
 };
 
 class Radio {

@@ -10,6 +10,7 @@
 #include "customer/transitions.hpp"
 #include "customer/wire_terms.hpp"
 #include "terminal/managed_admission.hpp"
+#include "terminal_host/journeys.hpp"
 
 namespace skylease::terminal_host {
 namespace {
@@ -81,6 +82,9 @@ void ExternalTerminals::store_row(const Customer& row) {
 void ExternalTerminals::cache_row(Customer row) {
   extend_users(row.user());
   if (const auto previous = cache_.get_rows().find_row(to_id<UserId>(row.user()))) {
+    if (row.has_itinerary() && previous->has_itinerary())
+      *row.mutable_position() = previous->position();
+    row.set_booked_epoch(previous->booked_epoch());
     if (!has_moved(*previous, row) && previous->generation() == row.generation())
       copy_motion(*previous, row);
     row.set_entry_epoch(std::max(row.entry_epoch(), previous->entry_epoch()));
@@ -90,8 +94,9 @@ void ExternalTerminals::cache_row(Customer row) {
 
 void ExternalTerminals::start_terminals(Time process_start, bool is_takeover) {
   std::vector<UserId> users;
-  visit_rows([&](const Customer& row) {
+  visit_rows([&](Customer row) {
     const auto user = to_id<UserId>(row.user());
+    if (has_journey(row)) resume_journey(row, is_takeover);
     terminals_.get_change_tracker().mark_changed(user);
     if (!is_recorded(row)) {
       if (is_takeover) {
@@ -106,6 +111,7 @@ void ExternalTerminals::start_terminals(Time process_start, bool is_takeover) {
     users.push_back(user);
     terminals_.manage_admission(user);
     record_terminal(row);
+    record_bookings(row);
     if (!row.name().empty()) context_.get_history().add_name({user, row.name()});
   });
   terminals_.complete_restart(process_start);
@@ -116,6 +122,7 @@ void ExternalTerminals::start_terminals(Time process_start, bool is_takeover) {
         row.release_generation() == row.generation())
       apply_release(row);
     apply_admission(row);
+    if (has_journey(row)) schedule_journey(row);
   }
 }
 
@@ -129,6 +136,8 @@ void ExternalTerminals::apply_row(Customer row) {
   }
   if (row.is_deleted()) deleted_users_.push_back(user);
   terminals_.manage_admission(user);
+  const Epoch next_epoch = get_epoch(context_.get_time()) + 1;
+  if (row.has_itinerary()) *row.mutable_position() = Follower(row).get_position(next_epoch);
   if (previous) {
     apply_release(row);
     track_move(*previous, row);
@@ -137,7 +146,14 @@ void ExternalTerminals::apply_row(Customer row) {
       start_request_timeout(user);
     }
   }
+  const std::uint32_t previous_booked_epoch = previous ? previous->booked_epoch() : 0;
+  if (row.has_booking_list()) update_booked_rank(row, previous_booked_epoch, next_epoch);
+  if (!previous ||
+      previous->booking_list().SerializeAsString() != row.booking_list().SerializeAsString())
+    record_bookings(row);
   if (!previous || !world_.has_terminal(user) || has_moved(*previous, row) ||
+      previous_booked_epoch != row.booked_epoch() ||
+      previous->itinerary().SerializeAsString() != row.itinerary().SerializeAsString() ||
       previous->has_moved() != row.has_moved() ||
       get_last_terms(*previous) != get_last_terms(row)) {
     record_terminal(row);
@@ -147,6 +163,7 @@ void ExternalTerminals::apply_row(Customer row) {
   store_row(row);
   apply_release(row);
   apply_admission(row);
+  if (has_journey(row)) schedule_journey(row);
 }
 
 bool ExternalTerminals::has_started_request(const terminal::Terminal& state) const {
@@ -329,6 +346,7 @@ void ExternalTerminals::record_opening_rows() {
     const auto user = to_id<UserId>(row.user());
     if (!is_recorded(row) || !world_.has_terminal(user)) return;
     if (!row.name().empty()) context_.get_history().add_name({user, row.name()});
+    record_bookings(row);
     const ExternalRecord* const current =
         external_users.find_record(user, get_epoch(context_.get_time()));
     const ExternalRecord* const next = external_users.find_last_record(user);
@@ -351,6 +369,7 @@ void ExternalTerminals::record_terminal(const Customer& row) {
   if (is_recorded(row)) context_.get_history().add_record(record);
   radio_.schedule_move(user, record.epoch, row.has_moved());
   radio_.set_entry_epochs(user, row.previous_entry_epoch(), row.entry_epoch());
+  radio_.set_booked_epoch(user, row.booked_epoch());
   terminals_.request_review(user);
 }
 

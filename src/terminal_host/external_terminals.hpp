@@ -44,6 +44,11 @@ class ExternalTerminals {
   /// Returns, for each terminal that is ahead of its row, the highest sequence number that it has
   /// used. That lasts only if `recover` or `restore` has made the registry lose generations.
   std::vector<std::pair<UserId, std::uint32_t>> list_used_sequences();
+  /// Moves the terminals that follow itineraries, and lets others enter and leave their bookings.
+  void advance_journeys();
+  Time get_next_journey_time() const {
+    return journey_queue_.empty() ? infinite_time : get_epoch_start(journey_queue_.begin()->first);
+  }
   /// Frees the terminals of some deleted customers. Call regularly.
   void free_deleted_terminals();
   /// Repeats the current positions, terms and names at the start of a new history file.
@@ -61,6 +66,11 @@ class ExternalTerminals {
   /// move delays it, so moves in every epoch cannot starve it.
   bool has_started_request(const terminal::Terminal& state) const;
   void track_move(const wire::Customer& previous, wire::Customer& row);
+  /// Makes a cached row current, as if this instance had served it since its last change.
+  void resume_journey(wire::Customer& row, bool is_takeover);
+  /// Call after the radio has got the position of `row`. Also announces a step into another tile.
+  void schedule_journey(const wire::Customer& row);
+  void record_bookings(const wire::Customer& row);
   void apply_release(const wire::Customer& row);
   void apply_admission(const wire::Customer& row);
   Epoch get_first_request_epoch(UserId user) const;
@@ -78,6 +88,8 @@ class ExternalTerminals {
   boost::unordered_flat_map<UserId, Time> overdue_times_;  ///< Of those that await a decision.
   std::deque<std::pair<Time, UserId>> overdue_queue_;
   std::set<UserId> users_with_later_sequence_;
+  boost::unordered_flat_map<UserId, Epoch> journey_epochs_;  ///< Those of `journey_queue_`.
+  std::set<std::pair<Epoch, UserId>> journey_queue_;
   std::deque<UserId> deleted_users_;  ///< Those that are still to be freed. It can have duplicates.
   std::size_t freed_count_ = 0;       ///< Since the last trim of the heap.
 };

@@ -292,6 +292,7 @@ void TerminalHost::handle_timer() {
   if (!host.catch_up_start) {
     if (instance_->initial_world) host.terminals.advance_report_version();
     host.generator.handle_timer();
+    host.external_terminals.advance_journeys();
     host.terminals.handle_timer();
   }
   if (!host.catch_up_start || !instance_->assignment) host.store.save_if_due();
@@ -319,7 +320,8 @@ Time TerminalHost::get_next_timer() const {
                              : infinite_time);
   if (host.catch_up_start) return next_call;
   return std::min({next_call, instance_->assignments.get_next_timer(),
-                   host.generator.get_next_timer(), host.terminals.get_next_timer()});
+                   host.generator.get_next_timer(), host.external_terminals.get_next_journey_time(),
+                   host.terminals.get_next_timer()});
 }
 
 void TerminalHost::handle_write_result(std::uint64_t write_id, bool succeeded) {

@@ -62,7 +62,8 @@ Vehicle VehicleTracker::make_vehicle(UserId user) const {
   const Population& population = world_.get_populations()[world_.get_population_index(user)];
   return {.user = user,
           .speed_km_per_epoch = static_cast<float>(to_km_per_epoch(population.spec.speed_kmh)),
-          .is_external = population.spec.external};
+          .is_external = population.spec.external,
+          .is_booked = population.spec.book_route};
 }
 
 const Vec3& VehicleTracker::get_position(Vehicle& vehicle, Epoch epoch) const {

@@ -31,6 +31,7 @@ struct Vehicle {
   std::uint32_t cell_set_hash = 0;  ///< See `terminal::Observation`.
   bool near_cell = false;           ///< Set for moving vehicles only.
   bool is_external = false;
+  bool is_booked = false;  ///< Its population books its route, or it is within a booking.
   bool has_moved = false;  ///< An external terminal has moved since it requested its admission.
 
   bool is_moving() const { return speed_km_per_epoch > 0 || has_moved; }

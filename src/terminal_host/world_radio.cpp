@@ -8,6 +8,7 @@
 #include "core/work.hpp"
 #include "topology/avoidance.hpp"
 #include "topology/tiles.hpp"
+#include "world/booked_routes.hpp"
 #include "world/channel.hpp"
 
 namespace skylease::terminal_host {
@@ -100,6 +101,39 @@ void WorldRadio::set_entry_epochs(UserId user, Epoch previous_epoch, Epoch entry
   vehicle.next_crossing_epoch = entry_epoch;
 }
 
+void WorldRadio::set_booked_epoch(UserId user, std::uint32_t epoch) {
+  vehicles_[get_antenna(user).vehicle_index].is_booked = epoch > 0;
+  if (epoch > 0) {
+    booked_epochs_[user] = epoch;
+  } else {
+    booked_epochs_.erase(user);
+  }
+}
+
+void WorldRadio::announce_tile(UserId user, TileId tile, Epoch epoch) {
+  Vehicle& vehicle = get_vehicle(user);
+  vehicle.next_tile = tile;
+  vehicle.tile_expiry_epoch = epoch;
+  vehicle.expiry_epoch = std::min(vehicle.expiry_epoch, epoch);
+  vehicle.crossing_epoch = vehicle.next_crossing_epoch = epoch;
+}
+
+void WorldRadio::add_booking(const Vehicle& vehicle, terminal::Observation& observation) const {
+  if (vehicle.is_external) {
+    observation.booked_epoch = booked_epochs_.at(vehicle.user);
+    return;
+  }
+  const Epoch end_epoch = get_booked_route_end(
+      world_.get_populations()[world_.get_population_index(vehicle.user)].spec);
+  if (epoch_ >= end_epoch) {
+    observation.crossing_epoch = std::max(observation.crossing_epoch, end_epoch);
+    return;
+  }
+  // The admission is the booking, so its epoch is the rank.
+  observation.booked_epoch = 1;
+  observation.expiry_epoch = std::min(observation.expiry_epoch, end_epoch);
+}
+
 void WorldRadio::handle_network_change() {
   nearby_nodes_.clear();
   for (Vehicle& vehicle : vehicles_) {
@@ -176,19 +210,22 @@ float WorldRadio::get_uplink_loss_db(UserId user) const {
 terminal::Observation WorldRadio::get_observation(UserId user) {
   Vehicle& vehicle = get_vehicle(user);
   const float loss_db = get_antenna(user).loss_db;
-  return {.position = tracker_.get_position(vehicle, epoch_),
-          .tile = vehicle.tile,
-          .next_tile = vehicle.next_tile,
-          .crossing_epoch = vehicle.crossing_epoch,
-          .satellite_loss_db = static_cast<float>(loss_db + vehicle.fade.rain_loss_db),
-          .cell_loss_db = loss_db,
-          .moving = vehicle.is_moving(),
-          .faded = vehicle.fade != Fade{},
-          .near_cell = vehicle.near_cell,
-          .expiry_epoch = vehicle.expiry_epoch,
-          .moves_on_command = vehicle.is_external,
-          .cell_set_hash = vehicle.cell_set_hash,
-          .uplink_loss_db = get_uplink_loss_db(user)};
+  terminal::Observation observation{
+      .position = tracker_.get_position(vehicle, epoch_),
+      .tile = vehicle.tile,
+      .next_tile = vehicle.next_tile,
+      .crossing_epoch = vehicle.crossing_epoch,
+      .satellite_loss_db = static_cast<float>(loss_db + vehicle.fade.rain_loss_db),
+      .cell_loss_db = loss_db,
+      .moving = vehicle.is_moving(),
+      .faded = vehicle.fade != Fade{},
+      .near_cell = vehicle.near_cell,
+      .expiry_epoch = vehicle.expiry_epoch,
+      .moves_on_command = vehicle.is_external,
+      .cell_set_hash = vehicle.cell_set_hash,
+      .uplink_loss_db = get_uplink_loss_db(user)};
+  if (vehicle.is_booked) add_booking(vehicle, observation);
+  return observation;
 }
 
 BeamMask WorldRadio::get_beams(UserId user, AccessNodeId node, Epoch epoch) {

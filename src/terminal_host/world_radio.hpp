@@ -28,6 +28,11 @@ class WorldRadio : public terminal::Radio {
   /// Call after `schedule_move`, with the last two epochs in which `user` entered a tile or cell.
   /// `entry_epoch` can be the next.
   void set_entry_epochs(UserId user, Epoch previous_epoch, Epoch entry_epoch);
+  /// Call after `schedule_move`. See `Observation::booked_epoch`.
+  void set_booked_epoch(UserId user, std::uint32_t epoch);
+  /// Announces that the external `user` will be moved to `tile` in `epoch`, at most 2 s ahead. The
+  /// next `schedule_move` ends the announcement.
+  void announce_tile(UserId user, TileId tile, Epoch epoch);
   const Network& get_network() const { return network_; }
   /// Makes vehicles measure their distance to the cells again.
   void handle_network_change();
@@ -71,6 +76,7 @@ class WorldRadio : public terminal::Radio {
   /// An external `user` gets its terminal type after its antenna exists.
   void update_loss(UserId user);
   Vehicle& get_vehicle(UserId user);
+  void add_booking(const Vehicle& vehicle, terminal::Observation& observation) const;
   /// The reference is valid until the next call.
   const std::optional<SatelliteFrame>& get_frame(AccessNodeId satellite, Epoch epoch);
 
@@ -82,6 +88,7 @@ class WorldRadio : public terminal::Radio {
   CoverageCache coverage_;
   /// Of the current avoidance interval.
   boost::unordered_flat_map<TileId, std::vector<AccessNodeId>> nearby_nodes_;
+  boost::unordered_flat_map<UserId, std::uint32_t> booked_epochs_;  ///< Of external users.
   std::vector<Antenna> antennas_;
   std::vector<std::uint8_t> terminal_type_numbers_;  ///< One for each of `antennas_`.
   std::vector<Vehicle> vehicles_;  ///< The first is shared by the users without a vehicle.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -29,12 +30,20 @@ class ExternalUsers {
   bool has_moved(UserId user) const;
   std::size_t get_user_count() const { return records_.size(); }
 
+  /// The epochs of one user's records never decrease.
+  void add_bookings(const BookingRecord& record) { bookings_[record.user].push_back(record); }
+  std::span<const BookingRecord> get_bookings(UserId user) const {
+    const auto entry = bookings_.find(user);
+    return entry == bookings_.end() ? std::span<const BookingRecord>() : entry->second;
+  }
+
   void set_name(const NameRecord& record) { names_[record.user] = record.name; }
   /// Returns an empty name for a user without one.
   std::string_view get_name(UserId user) const;
 
  private:
   boost::unordered_flat_map<UserId, std::vector<ExternalRecord>> records_;
+  boost::unordered_flat_map<UserId, std::vector<BookingRecord>> bookings_;
   boost::unordered_flat_map<UserId, std::string> names_;
 };
 

@@ -101,6 +101,7 @@ struct PopulationSpec {
   std::optional<double> heading_deg;      ///< Absent: each vehicle draws its own.
   std::uint32_t vehicle_count = 0;        ///< 0: one for each user.
   std::uint8_t terminal_type_number = 0;  ///< See `Network::get_terminal_type`.
+  bool book_route = false;                ///< Each minimum is a booking of its vehicle's route.
 
   double min_rate_share = 0;
   double min_rate_kbps = 256;

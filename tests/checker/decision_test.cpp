@@ -1,5 +1,7 @@
 // Plants undecided requests, lowered ranks, and terms that only grants show.
 #include "checker/planted_history.hpp"
+#include "customer/bookings.hpp"
+#include "customer/wire_terms.hpp"
 
 namespace skylease::checker {
 namespace {
@@ -141,10 +143,27 @@ class CellExitTest : public DecisionTest {
       set_position(record, {lat_deg, 5});
       run.world.get_external_users().add_record(record);
     }
+    if (!booking_list.empty())
+      run.world.get_external_users().add_bookings({.booking_list = booking_list});
     const Verdict verdict =
         check_history(run.scenario, run.network, run.world, run.history, Threading::single_thread);
     return nlohmann::json::parse(verdict.report_json)["violations"]["lost_admission"];
   }
+
+  /// Books the cells and their surroundings for user 0, from epoch 5 on.
+  void book_area(Epoch end_epoch, std::uint32_t rate_bps = min_rate_bps) {
+    wire::BookingList list;
+    wire::Booking& booking = *list.add_bookings();
+    const Vec3 position = to_position({45, 5});
+    *booking.mutable_itinerary() = customer::encode_itinerary(
+        std::vector<Waypoint>{{5, position}, {end_epoch, position}}, 1, 0);
+    *booking.mutable_terms() = customer::to_wire_terms({.min_rate_bps = rate_bps, .max_links = 1});
+    booking.set_rank_epoch(5);
+    booking_list = list.SerializeAsString();
+    for (AdmissionRecord& row : admissions) row.max_links = 2;
+  }
+
+  std::string booking_list;
 };
 
 TEST_F(CellExitTest, OnlyAMoveOutOfACellLowersTheRankOfACustomer) {
@@ -153,6 +172,31 @@ TEST_F(CellExitTest, OnlyAMoveOutOfACellLowersTheRankOfACustomer) {
   EXPECT_EQ(count_lost_admissions({{0, 45}, {100, 45.0001}}), 1);
   add_fade(10s, 30s, {.blocked = true});
   EXPECT_EQ(count_lost_admissions({{0, 45}, {20, 45.0001}}), 1);
+}
+
+TEST_F(CellExitTest, MoveWithinABookingLowersNoRank) {
+  scenario.populations[0].external = true;
+  book_area(end_epoch);
+  EXPECT_EQ(count_lost_admissions({{0, 45}, {100, 45.002}}), 1);
+  EXPECT_EQ(count_lost_admissions({{0, 45}, {100, 45.02}}), 0);
+  book_area(end_epoch, min_rate_bps - 1);
+  EXPECT_EQ(count_lost_admissions({{0, 45}, {100, 45.002}}), 0);
+}
+
+TEST_F(CellExitTest, EndOfABookingLowersTheRankWithoutAMove) {
+  scenario.populations[0].external = true;
+  book_area(100);
+  EXPECT_EQ(count_lost_admissions({{0, 45}}), 0);
+  book_area(130);
+  EXPECT_EQ(count_lost_admissions({{0, 45}}), 1);
+}
+
+TEST_F(CellExitTest, VehicleThatBooksItsRouteKeepsItsRankInAnotherTile) {
+  scenario.populations[0].kind = UserKind::ship;
+  scenario.populations[0].speed_kmh = 60'000;
+  EXPECT_EQ(count_lost_admissions({}), 0);
+  scenario.populations[0].book_route = true;
+  EXPECT_EQ(count_lost_admissions({}), 1);
 }
 
 TEST_F(CellExitTest, RankIsWithinTwoSecondsOfTheMove) {

@@ -66,7 +66,15 @@ def test_description_is_valid_and_lists_exactly_the_routes(cluster, description)
 
 
 def test_every_operation_answers_as_described(cluster, description):
+    terminal = cluster.client.create_terminal(**POSITION)
+    waypoints = [{**POSITION, "time_s": time_s} for time_s in (0, 1000)]
+    booking = {"terms": {"min_rate_bps": 64_000}, "itinerary": {"waypoints": waypoints}}
+    booking_id = cluster.client.create_booking(terminal.user, **booking).id
     bodies = {
+        "getQuote": booking,
+        "createBooking": {"user": terminal.user, **booking},
+        "changeBooking": booking,
+        "followItinerary": booking["itinerary"],
         "createTerminal": {**POSITION, "population": "external"},
         "requestAdmission": {"min_rate_bps": 64_000},
         "setDemand": {"demand_bps": 1_000_000},
@@ -78,7 +86,6 @@ def test_every_operation_answers_as_described(cluster, description):
         "createFleetToken": {"lifetime_s": 60},
         "injectFault": {"action": "cut", "target": ["gateway:c"], "duration_s": 0.2},
     }
-    terminal = cluster.client.create_terminal(**POSITION)
     terminal.request_admission(64_000, timeout_s=TIMEOUT_S)
     link = terminal.wait_until(lambda state: state.granted_rate_bps > 0, TIMEOUT_S).links[0]
     wait_until(lambda: cluster.get_json("/v1/timeline")["seconds"])
@@ -90,7 +97,7 @@ def test_every_operation_answers_as_described(cluster, description):
             continue  # They need customer hosts; see test_outside_hosts.py.
         operation = resolve_strictly(operation, description)
         path = template.format(user=terminal.user, access_node=link.access_node, beam=link.beam,
-                               fleet="all")
+                               fleet="all", booking=booking_id)
         body = bodies.get(operation["operationId"])
         for content in operation.get("requestBody", {}).get("content", {}).values():
             jsonschema.validate(body, content["schema"])
@@ -112,7 +119,7 @@ def test_every_route_needs_the_token(cluster, description):
     values = ["Bearer ", "Bearer " + "0" * 32, f"Bearer {cluster.token}0", cluster.token]
     assert cluster.send_request("GET", "/healthz", headers={}) == (200, '{"status":"ok"}\n')
     for method, path in list_operations(description).keys() - {("GET", "/healthz")}:
-        path = path.format(host=0, user=0, access_node=0, beam=0, fleet="all")
+        path = path.format(host=0, user=0, access_node=0, beam=0, fleet="all", booking=0)
         for headers in [{}, *({"Authorization": value} for value in values)]:
             assert cluster.send_request(method, path, headers=headers)[0] == 401
 
@@ -186,7 +193,7 @@ def test_bad_request_gets_a_json_error(cluster, route, body, expected_status, ex
 
 def test_every_route_refuses_an_unknown_query_parameter(cluster, description):
     for method, path in list_operations(description):
-        path = path.format(host=0, user=0, access_node=0, beam=0, fleet="all")
+        path = path.format(host=0, user=0, access_node=0, beam=0, fleet="all", booking=0)
         status, text = cluster.send_request(method, f"{path}?dry_run=true")
         assert status == 400 and "query parameter dry_run" in text
 

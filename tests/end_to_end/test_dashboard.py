@@ -193,6 +193,18 @@ def test_worst_tile_leads_to_a_refused_user_and_its_reason(page, cluster):
     wait_for_text(page, "tiles-summary", "^Every request is admitted")
 
 
+def test_capacity_lists_the_fullest_area_first(page, cluster):
+    terms = {"min_rate_bps": 50_000_000}
+    terminal = cluster.client.create_terminal(41, -8)
+    click_button(page, "Capacity")
+    wait_for_text(page, "capacity-areas", r"^\d\d\.\d°N \d\.\d°W \d+% [\d.]+ Mbit/s")
+    area = {"lat_deg": 50, "lon_deg": -20, "start_s": 0, "end_s": 1000, "radius_km": 1}
+    terms["min_rate_bps"] = cluster.client.quote_itinerary(terms, area).highest_rate_bps
+    cluster.client.create_booking(terminal.user, terms, area)
+    wait_for_text(page, "capacity-areas", r"^(49|50)\.\d°N (19|20)\.\d°W [1-9]\d%")
+    cluster.client.delete_terminal(terminal.user)
+
+
 def test_beam_follows_and_marks_the_user_with_the_entered_name(page, cluster):
     with cluster.client.create_terminal(42, -9, name="<b>Ærø</b> & co") as terminal:
         terminal.request_admission(500_000, timeout_s=TIMEOUT_S)

@@ -107,6 +107,13 @@ def test_enrolment_reserves_an_unused_host(program, example, tmp_path):
             client.create_terminals([{"outside_host": host - 1, "lat_deg": 0, "lon_deg": 12}])
         assert len(list(client.list_terminals())) == 5
 
+        waypoints = [{"time_s": time_s, "lat_deg": 0, "lon_deg": 12} for time_s in (600, 900)]
+        with pytest.raises(skylease.ApiError, match="409.*outside host"):
+            ferry.follow_itinerary(waypoints)
+        with pytest.raises(skylease.ApiError, match="409.*outside host"):
+            client.create_booking(ferry.user, {"min_rate_bps": MIN_RATE_BPS},
+                                  {"waypoints": waypoints})
+
     path.write_text(path.read_text().replace('"key": "', '"key": "0'))
     result = subprocess.run([example, path], capture_output=True, text=True, timeout=TIMEOUT_S)
     assert result.returncode == 2 and "64 hexadecimal digits" in result.stderr

@@ -26,6 +26,8 @@ add_test(NAME fault_search.quick_seeds.low-limits
   COMMAND fault_search --class low-limits --seed 1 --count 60 --jobs 1)
 add_test(NAME fault_search.quick_seeds.clocks
   COMMAND fault_search --class clocks --seed 1 --count 40 --jobs 1)
+add_test(NAME fault_search.quick_seeds.bookings
+  COMMAND fault_search --class bookings --seed 1 --count 30 --jobs 1)
 # Seeds 11 and 15 of the class `backhaul` are share_ends_before_a_secured_floor.toml and
 # standby_capacity_of_a_bent_pipe_is_partial.toml in known_failures/.
 add_test(NAME fault_search.quick_seeds.backhaul.1

@@ -9,6 +9,7 @@
 
 #include "core/errors.hpp"
 #include "fault_search/backhaul_generator.hpp"
+#include "fault_search/booking_generator.hpp"
 #include "fault_search/clock_generator.hpp"
 #include "fault_search/cpu_load_generator.hpp"
 #include "fault_search/layout_generator.hpp"
@@ -59,6 +60,12 @@ std::string generate_class_scenario(std::string_view class_name, std::uint64_t s
   if (class_name == "uplink-single") {
     return add_uplink_terms(generate_realistic_scenario(seed, FaultMode::single, max_fault_count),
                             seed);
+  }
+  if (class_name == "bookings")
+    return add_booked_routes(generate_small_scenario(seed, max_fault_count), seed);
+  if (class_name == "bookings-single") {
+    return add_booked_routes(generate_realistic_scenario(seed, FaultMode::single, max_fault_count),
+                             seed);
   }
   if (class_name == "clocks") return generate_clock_scenario(seed, max_fault_count);
   if (class_name == "starved") return generate_starved_scenario(seed, max_fault_count);
@@ -124,7 +131,8 @@ void add_options(CLI::App& app, Arguments& arguments) {
           ->delimiter(',')
           ->check(CLI::IsMember({"small", "low-limits", "clocks", "no-fault", "single", "several",
                                  "starved", "dense", "backhaul", "backhaul-single", "payloads",
-                                 "payloads-single", "payloads-uplink", "uplink", "uplink-single"}));
+                                 "payloads-single", "payloads-uplink", "uplink", "uplink-single",
+                                 "bookings", "bookings-single"}));
   app.add_option("--seed", arguments.first_seed, "First seed");
   CLI::Option* count_option =
       app.add_option("--count", arguments.seed_count, "Number of seeds per class")

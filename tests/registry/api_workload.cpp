@@ -22,7 +22,7 @@ std::string make_name(std::size_t group_index, std::size_t name_index) {
 
 ApiWorkload::ApiWorkload(SearchCluster& cluster, Random& random)
     : cluster_(cluster), random_(random), groups_(group_count) {
-  cluster.set_kill_observer([this](NodeAddress node) {
+  cluster.add_kill_observer([this](NodeAddress node) {
     for (auto next = open_calls_.begin(); next != open_calls_.end();) {
       if (const auto open = next++; open->agent == node) handle_failure(open, true);
     }

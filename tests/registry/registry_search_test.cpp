@@ -8,6 +8,7 @@
 #include "controller/ledger.hpp"
 #include "customer/transitions.hpp"
 #include "registry/api_workload.hpp"
+#include "registry/booking_workload.hpp"
 #include "registry/charge_audit.hpp"
 #include "registry/registry_node.hpp"
 #include "registry/search_seeds.hpp"
@@ -53,6 +54,7 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
         uncharged_minimum = find_uncharged_minimum(*cluster);
       workload->start_random_call();
       workload->send_calls();
+      if (bookings) bookings->send_calls(/*starts_calls=*/true);
       cluster->run_until(cluster->get_time() + draw_duration(0.002, 0.05));
     }
     finish_calls(SearchCluster::fault_end + healing_duration);
@@ -64,8 +66,10 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
   }
 
   void finish_calls(Time end) {
-    for (; cluster->get_time() < end; cluster->run_until(cluster->get_time() + 50ms))
+    for (; cluster->get_time() < end; cluster->run_until(cluster->get_time() + 50ms)) {
       workload->send_calls();
+      if (bookings) bookings->send_calls(/*starts_calls=*/false);
+    }
   }
 
   FaultSpec draw_outage(double max_duration_s) {
@@ -322,6 +326,7 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
   Random random{static_cast<std::uint64_t>(GetParam())};
   std::optional<SearchCluster> cluster;
   std::optional<ApiWorkload> workload;
+  std::optional<BookingWorkload> bookings;
   std::string uncharged_minimum;  ///< The first that was seen.
   bool has_backup = false;
   bool has_rollback = false;
@@ -387,6 +392,25 @@ TEST_P(RegistrySearchTest, RestoredRegistryReusesNoIdentifierAndConverges) {
   start_cluster(random.draw_bernoulli(0.5));
   run_with_rollback(std::nullopt);
   check_final_state(/*allows_users_without_row=*/true);
+}
+
+TEST_P(RegistrySearchTest, BookedRanksSurviveSingleFaultsAndTakeovers) {
+  start_cluster(/*has_lossy_relay=*/false);
+  bookings.emplace(*cluster, random);
+  const bool fails_machines = random.draw_bernoulli(0.5);
+  run_workload(6, 8, [&] { fails_machines ? inject_machine_fault() : inject_single_fault(); });
+  EXPECT_THAT(bookings->list_problems(), IsEmpty());
+  check_final_state();
+  const Verdict verdict = cluster->check_promises();
+  EXPECT_EQ(verdict.violation_count, 0) << verdict.text;
+}
+
+TEST_P(RegistrySearchTest, BookingsTakeEffectOnceUnderOverlappingFaults) {
+  start_cluster(random.draw_bernoulli(0.7));
+  bookings.emplace(*cluster, random);
+  run_workload(0.1, 3, [this] { inject_overlapping_fault(); });
+  EXPECT_THAT(bookings->list_problems(), IsEmpty());
+  check_final_state();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RegistrySearchTest, list_search_seeds(),

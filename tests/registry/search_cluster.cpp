@@ -77,7 +77,8 @@ void SearchCluster::execute_command(const FaultCommand& command) {
   if (command.operation == Operation::pause) paused_nodes_.insert(command.node);
   if (command.operation == Operation::resume || command.operation == Operation::kill)
     paused_nodes_.erase(command.node);
-  if (command.operation == Operation::kill && kill_observer_) kill_observer_(command.node);
+  if (command.operation != Operation::kill) return;
+  for (const auto& observer : kill_observers_) observer(command.node);
 }
 
 void SearchCluster::execute_command(Operation operation, const std::vector<NodeAddress>& nodes,

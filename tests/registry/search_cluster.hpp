@@ -22,8 +22,8 @@ class SearchCluster : private ClusterObserver {
   Time get_time() const { return cluster_.get_time(); }
   void run_until(Time end);
   /// `observer` is called for each killed node.
-  void set_kill_observer(std::function<void(NodeAddress)> observer) {
-    kill_observer_ = std::move(observer);
+  void add_kill_observer(std::function<void(NodeAddress)> observer) {
+    kill_observers_.push_back(std::move(observer));
   }
 
   std::vector<NodeAddress> list_nodes(Role role) const;
@@ -70,7 +70,7 @@ class SearchCluster : private ClusterObserver {
   FaultSchedule schedule_{deployment_, *this};
   NodeSet paused_nodes_;
   RunHistory history_;
-  std::function<void(NodeAddress)> kill_observer_;
+  std::vector<std::function<void(NodeAddress)>> kill_observers_;
 };
 
 }  // namespace skylease

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Literal
 
 from .batches import NewTerminal, TerminalUpdate, send_batches
+from .bookings import BookingClient, Waypoint
 from .models import AdmissionFilter, Json, Status, TerminalState, parse_status, parse_terminal_state
 from .tls import Trust
 from .transport import Token, Transport, add_query
@@ -94,6 +95,10 @@ class Terminal:
         """Moves the terminal at the start of the next epoch."""
         return self._send_request("PUT", "/position", {"lat_deg": lat_deg, "lon_deg": lon_deg})
 
+    def follow_itinerary(self, waypoints: Iterable[Waypoint]) -> TerminalState:
+        """Moves the terminal along `waypoints` until `set_position`. This books nothing."""
+        return self._send_request("PUT", "/itinerary", {"waypoints": list(waypoints)})
+
     def set_name(self, name: str) -> TerminalState:
         """`name` must be unique. An empty one removes the name."""
         return self._send_request("PATCH", "", {"name": name})
@@ -141,7 +146,7 @@ class Terminal:
         return parse_terminal_state(self._transport.send_request(method, self._path + suffix, body))
 
 
-class Client:
+class Client(BookingClient):
     """One cluster's API. `transport` reaches the routes that have no method here."""
 
     def __init__(

@@ -20,7 +20,7 @@ from .tls import Trust
 MAX_CONCURRENT_WAITS = 28
 RETRY_INTERVAL_S = 0.2
 # The routes that take an Idempotency-Key.
-REPEATABLE_PATHS = ("/v1/terminals", "/v1/batch/")
+REPEATABLE_PATHS = ("/v1/terminals", "/v1/batch/", "/v1/bookings")
 TRANSIENT_STATUSES = (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE)
 
 Token = str | Path
@@ -32,7 +32,10 @@ class ApiError(Exception):
 
     `retry_after_s` is the header Retry-After of a response with status 429 or 503.
     `may_take_effect` is true for a change that can have been committed, or can still commit.
+    `refusal` is the `Refusal` of openapi.yaml for a booking that does not fit.
     """
+
+    refusal: Json | None = None
 
     def __init__(
         self,
@@ -50,7 +53,9 @@ class ApiError(Exception):
 
 def parse_error(source: Json) -> ApiError:
     error = source["error"]
-    return ApiError(error["status"], error["message"], None, error.get("may_take_effect", False))
+    result = ApiError(error["status"], error["message"], None, error.get("may_take_effect", False))
+    result.refusal = error.get("refusal")
+    return result
 
 
 def add_query(path: str, **parameters: str | int | None) -> str:
@@ -243,7 +248,7 @@ class Transport:
                 result: Json = json.load(response)
                 return result
 
-        if method == "GET":
+        if method == "GET" or path == "/v1/quotes":
             return self._read_from_any_server(read_json)
         if path.startswith(REPEATABLE_PATHS):
             return self._send_change(Change(method, path, body))

@@ -33,6 +33,7 @@ void add_load(const Load& load, Load& total) {
 /// Whether admission control must have tested the minimum of `epoch` at the position of `epoch`.
 /// A move is never refused, so other users can overfill an area.
 bool is_decided_at_position(const UserTimeline& user, Epoch epoch) {
+  if (user.bookings.find_booked_epoch(epoch)) return true;
   if (!user.profile.is_moving && !user.context.world.is_external(user.id)) return true;
   const VehiclePath& path = user.channel.get_path();
   Epoch arrival_epoch = epoch;
@@ -41,7 +42,9 @@ bool is_decided_at_position(const UserTimeline& user, Epoch epoch) {
     --arrival_epoch;
   return std::ranges::any_of(user.admission.exchanges, [&](const Exchange& exchange) {
     const Epoch request_epoch = get_epoch(exchange.pending.start);
+    // A request that a booking covers is not tested for the time after that booking.
     return arrival_epoch <= request_epoch && request_epoch < epoch &&
+           !user.bookings.find_booked_epoch(request_epoch) &&
            (!exchange.repeated || user.admission.terms.held_rates_bps.get_value(request_epoch - 1) <
                                       user.get_min_rate_bps(epoch));
   });

@@ -122,7 +122,11 @@ class RowBuilder {
         {(unserved ? unserved->start : epoch) - restore_timeout_epochs, epoch + 1});
     if (const auto entry_epoch = find_entry_epoch(user_, row.beam, recent);
         entry_epoch && !is_within_hysteresis(user_, row.rank.admission_epoch, *entry_epoch)) {
-      row.arrival_epoch = std::max(row.arrival_epoch, *entry_epoch);
+      // Within a booking, the user has arrived when it booked.
+      row.arrival_epoch =
+          std::max(row.arrival_epoch,
+                   std::min(*entry_epoch,
+                            user_.bookings.find_booked_epoch(*entry_epoch).value_or(*entry_epoch)));
     }
     // A user that lost a link is owed one unit, even at the cost of another's minimum.
     const bool is_first_unit = row.unit_count == 1 && !user_.served.contains(epoch);

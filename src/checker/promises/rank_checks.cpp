@@ -10,6 +10,9 @@ constexpr Epoch move_lead_epochs = 2 * epochs_per_second;
 /// In a stored history, a leader can have lowered a rank this long after a move, with a path to it.
 constexpr Epoch review_epochs = answer_timeout / epoch_duration;
 
+/// A host notices this late that a booking has left its stationary terminal behind.
+constexpr Epoch booking_review_epochs = 60 * epochs_per_second;
+
 /// Appends the epochs in which a move took the user out of a cell.
 void append_exit_epochs(const RunContext& context, const VehiclePath& path,
                         std::vector<Epoch>& epochs) {
@@ -103,17 +106,50 @@ bool follows_unrecorded_change(const UserTimeline& user, const AdmissionRecord& 
       user.context.get_tenures(user.context.network.get_terminal_host(user.id)), has_gap);
 }
 
+/// Whether the user ranks by a booking, by leaving one, or by the start of a host that cannot know
+/// when it left one.
+bool is_epoch_of_booking(const UserTimeline& user, const AdmissionRecord& row) {
+  const Epoch rank_epoch = row.admission_epoch;
+  const Epoch epoch = get_epoch(row.time);
+  if (!user.bookings.has_started_booking(epoch + move_lead_epochs) ||
+      rank_epoch > epoch + move_lead_epochs)
+    return false;
+  if (user.bookings.has_rank_epoch(rank_epoch) ||
+      user.bookings.is_ever_booked(rank_epoch - booking_review_epochs - move_lead_epochs,
+                                   rank_epoch, rank_epoch))
+    return true;
+  const RunContext& context = user.context;
+  const TerminalHostId host = context.network.get_terminal_host(user.id);
+  const auto is_recent = [&](Time start) {
+    return EpochSpan{epoch - review_epochs, epoch + 1}.contains(get_epoch(start));
+  };
+  const auto has_interruption = [&](std::string_view action) {
+    return std::ranges::any_of(context.connectivity.get_fault_times(to_address(host), action),
+                               [&](TimeSpan times) { return is_recent(times.end); });
+  };
+  return has_interruption("kill") || has_interruption("pause") ||
+         std::ranges::any_of(context.get_tenures(host), [&](const Tenure& tenure) {
+           return tenure.is_takeover && is_recent(tenure.times.start);
+         });
+}
+
 }  // namespace
 
 void check_ranks(const UserTimeline& user, ViolationLog& log) {
   for (const auto& [previous_epoch, row] : user.admission.demotions) {
-    if (is_epoch_of_move(user, row) || follows_unrecorded_change(user, row)) continue;
+    if (follows_unrecorded_change(user, row)) continue;
+    const Epoch epoch = get_epoch(row.time);
+    const bool is_booked = user.bookings.is_always_booked(
+        epoch - move_lead_epochs, epoch + move_lead_epochs, row.admission_epoch - 1);
+    if (!is_booked && (is_epoch_of_move(user, row) || is_epoch_of_booking(user, row))) continue;
     log.add_violation(
         ViolationKind::lost_admission,
         {row.time, user.id, std::nullopt,
-         fmt::format("the rank fell from admission epoch {} to {} with the answer to request {}, "
-                     "without a higher minimum or a move at that epoch",
-                     previous_epoch, row.admission_epoch, row.sequence)});
+         fmt::format(
+             "the rank fell from admission epoch {} to {} with the answer to request {}, {}",
+             previous_epoch, row.admission_epoch, row.sequence,
+             is_booked ? "within a booking of an earlier epoch"
+                       : "without a higher minimum or a move at that epoch")});
   }
 }
 

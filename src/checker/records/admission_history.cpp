@@ -2,11 +2,15 @@
 
 #include <utility>
 
+#include "checker/records/booked_ranks.hpp"
+
 namespace skylease::checker {
 namespace {
 
 class AdmissionReplay {
  public:
+  explicit AdmissionReplay(const BookedRanks* bookings) : bookings_(bookings) {}
+
   void apply_row(const AdmissionRecord& row) {
     if (row.event == AdmissionEvent::request) {
       apply_request(row);
@@ -108,7 +112,16 @@ class AdmissionReplay {
         !may_be_raised) {
       history_.demotions.emplace_back(admission_epoch_, row);
     }
-    admission_epoch_ = std::max(admission_epoch_, row.admission_epoch);
+    admission_epoch_ =
+        is_promotion(row) ? row.admission_epoch : std::max(admission_epoch_, row.admission_epoch);
+  }
+
+  /// Whether `row` states an earlier rank epoch, which a booking permits from the next epoch on.
+  bool is_promotion(const AdmissionRecord& row) const {
+    const Epoch epoch = get_epoch(row.time);
+    return bookings_ && is_admitted() && row.admission_epoch > 0 &&
+           row.admission_epoch < history_.ranks.back().rank.admission_epoch &&
+           bookings_->is_ever_booked(epoch, epoch + 1, row.admission_epoch);
   }
 
   void track_timeouts(const AdmissionRecord& row) {
@@ -141,11 +154,13 @@ class AdmissionReplay {
   /// first also applies to earlier grants.
   void update_rank(const AdmissionRecord& row) {
     std::vector<RankSpan>& ranks = history_.ranks;
-    if (is_admitted() && row.admission_epoch <= ranks.back().rank.admission_epoch &&
+    const bool is_promoted = is_promotion(row);
+    if (is_admitted() && !is_promoted && row.admission_epoch <= ranks.back().rank.admission_epoch &&
         row.priority == ranks.back().rank.priority) {
       return;
     }
-    const bool is_lowered = is_admitted() && row.priority <= ranks.back().rank.priority;
+    const bool is_lowered =
+        is_admitted() && row.priority + is_promoted <= ranks.back().rank.priority;
     const Epoch epoch = get_epoch(row.time) + (is_lowered ? rank_delay_epochs : 0);
     const Rank rank{row.admission_epoch == 0 ? epoch : row.admission_epoch, row.user, row.priority};
     const Epoch last_epoch = get_epoch(infinite_time);
@@ -172,6 +187,7 @@ class AdmissionReplay {
     end_suspension(time);
   }
 
+  const BookedRanks* bookings_;
   AdmissionHistory history_;
   TermsReplay terms_;
   Epoch admission_epoch_ = 0;  ///< The latest of this admission; 0 if no answer has stated it.
@@ -199,8 +215,9 @@ bool is_void_justified(const AdmissionRecord& voided,
 
 }  // namespace
 
-AdmissionHistory replay_admissions(std::span<const AdmissionRecord> rows) {
-  AdmissionReplay replay;
+AdmissionHistory replay_admissions(std::span<const AdmissionRecord> rows,
+                                   const BookedRanks* bookings) {
+  AdmissionReplay replay(bookings);
   for (const AdmissionRecord& row : rows) replay.apply_row(row);
   AdmissionHistory history = replay.take_history();
   history.starts_with_release = !rows.empty() && rows.front().event == AdmissionEvent::released;

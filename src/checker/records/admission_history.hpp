@@ -52,7 +52,10 @@ struct AdmissionHistory {
   std::vector<AdmissionRecord> unjustified_voids;
 };
 
-/// `rows` are one user's, in the order of recording.
-AdmissionHistory replay_admissions(std::span<const AdmissionRecord> rows);
+class BookedRanks;
+
+/// `rows` are one user's, in the order of recording. A rank epoch falls only by `bookings`.
+AdmissionHistory replay_admissions(std::span<const AdmissionRecord> rows,
+                                   const BookedRanks* bookings = nullptr);
 
 }  // namespace skylease::checker

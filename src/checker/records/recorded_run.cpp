@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "checker/records/booked_ranks.hpp"
 #include "checker/records/host_records.hpp"
 #include "checker/records/unrecorded_machines.hpp"
 #include "core/errors.hpp"
@@ -74,6 +75,12 @@ void add_external_rows(const RecordFile& file, EpochSpan epochs, World& world) {
       reader.throw_input_error(fmt::format("user {} is not external", to_index(row.user)));
     }
     if (epochs.contains(row.epoch)) world.get_external_users().add_record(row);
+  });
+  reader.visit_rows<BookingRecord>([&](const BookingRecord& row) {
+    if (!decode_booking_list(row)) {
+      reader.throw_input_error(fmt::format("user {} has an invalid booking", to_index(row.user)));
+    }
+    if (epochs.contains(row.epoch)) world.get_external_users().add_bookings(row);
   });
   reader.visit_rows<NameRecord>(
       [&](const NameRecord& row) { world.get_external_users().set_name(row); });

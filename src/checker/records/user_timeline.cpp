@@ -193,7 +193,8 @@ UserTimeline::UserTimeline(const RunContext& context, Visibility& visibility, Us
       profile(context.world.get_user(id)),
       records(records),
       channel(context, visibility, id, profile),
-      admission(replay_admissions(records.admissions)),
+      bookings(context.world, id, records.admissions),
+      admission(replay_admissions(records.admissions, &bookings)),
       demand(sample_demand(records.demand, &DemandRecord::demand_bps, context.epochs)),
       uplink_demand(
           sample_demand(records.demand, &DemandRecord::uplink_demand_bps, context.epochs)),

@@ -7,6 +7,7 @@
 #include "checker/ground_truth/user_channel.hpp"
 #include "checker/promises/exemptions.hpp"
 #include "checker/records/admission_history.hpp"
+#include "checker/records/booked_ranks.hpp"
 #include "checker/records/host_records.hpp"
 
 namespace skylease::checker {
@@ -75,6 +76,7 @@ struct UserTimeline {
   UserProfile profile;
   UserRecords records;
   UserChannel channel;
+  BookedRanks bookings;
   AdmissionHistory admission;
   std::vector<DemandSpan> demand;
   std::vector<DemandSpan> uplink_demand;

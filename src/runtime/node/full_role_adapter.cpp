@@ -10,6 +10,7 @@
 #include "runtime/directories/first_start.hpp"
 #include "runtime/node/role_adapter.hpp"
 #include "terminal_host/terminal_host.hpp"
+#include "world/booked_routes.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -81,7 +82,9 @@ class FullRoleAdapter final : public RoleAdapter {
     role_ = options.address.role;
     if (!is_replica(role_) && role_ != Role::terminal_host)
       return RoleAdapter::load_files(directory, config, options);
-    if (role_ == Role::terminal_host) world_ = std::make_unique<World>(directory.read_world());
+    if (role_ != Role::controller) world_ = std::make_unique<World>(directory.read_world());
+    // The registry may know only the routes that populations book.
+    if (role_ == Role::registry && !has_booked_routes(*world_)) world_.reset();
     const auto read_files = [&](const std::filesystem::path& path) {
       std::filesystem::create_directory(path);
       for (const std::filesystem::path& file : set_aside_unreadable_files(path))

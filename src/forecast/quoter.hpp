@@ -1,0 +1,68 @@
+// Tests of minimums at a position or along an itinerary that reserve nothing.
+#pragma once
+
+#include "forecast/evaluator.hpp"
+
+namespace skylease::forecast {
+
+/// All methods require a complete window. An absent result needs another call, after a scan or a
+/// rebuild for which the call has done a bounded amount of work.
+class Quoter {
+ public:
+  explicit Quoter(Evaluator& evaluator) : evaluator_(evaluator) {}
+
+  std::optional<Quote> quote_position(const AdmissionLoad& load);
+  /// Leaves the maximums of the result 0 unless `needs_maximums`.
+  std::optional<Quote> quote_itinerary(const BookedLoad& booking, bool needs_maximums);
+  /// See `CapacityForecast::try_list_fullest_areas`.
+  std::optional<std::vector<AreaCapacity>> list_fullest_areas(std::size_t max_count);
+  /// Call when a booking was removed.
+  void forget_refusals() { refusals_.clear(); }
+  /// Call when the window has restarted.
+  void clear();
+
+ private:
+  /// A lower estimate of what a tile can take at any time.
+  struct TileRoom {
+    Outlook outlook;
+    double spare_load = 0;
+    double growth = 0;  ///< The result of `BookedLoads::sum_growth` at that time.
+    Epoch expiry_epoch = 0;
+  };
+
+  /// A tile that lacked capacity at the epoch of the verdict's bottleneck.
+  struct Refusal {
+    AdmissionVerdict verdict;
+    double spare_load = 0;
+    Epoch expiry_epoch = 0;
+  };
+
+  struct Visit {
+    AdmissionLoad load;
+    BookingScope scope;
+    double spare_load = 0;
+  };
+
+  /// Returns a copy of the account of `tile`, so that no route adds accounts to the ledgers.
+  TileAccount& copy_account(TileId tile);
+  /// Returns the room of the tile of `load` if that is known to suffice.
+  const TileRoom* find_sufficient_room(const AdmissionLoad& load, double required_load);
+  /// Returns nothing for a tile without satellites.
+  std::optional<AreaCapacity> survey_area(TileId tile);
+  std::optional<AdmissionVerdict> find_recent_refusal(const Visit& visit);
+  /// Also sets `visit.spare_load`.
+  std::optional<AdmissionVerdict> evaluate_visit(Visit& visit);
+  /// Returns the count and the rate of `quote`, whose verdict is that of `load` in `account`.
+  Quote find_maximums(TileAccount& account, const AdmissionLoad& load, const BookingScope& scope,
+                      Quote quote);
+
+  Evaluator& evaluator_;
+  Reservations& reservations_ = evaluator_.get_reservations();
+  ScratchAccounts accounts_;
+  boost::unordered_flat_map<TileId, TileRoom> rooms_;
+  boost::unordered_flat_map<TileId, Refusal> refusals_;
+  /// The results of `survey_area`, each after the epoch in which it expires.
+  boost::unordered_flat_map<TileId, std::pair<Epoch, std::optional<AreaCapacity>>> areas_;
+};
+
+}  // namespace skylease::forecast

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <list>
+#include <memory>
+#include <set>
+
+#include "customer/bookings.hpp"
+#include "customer/wire_terms.hpp"
+#include "forecast/capacity_forecast.hpp"
+#include "protocol/ledger_entry.hpp"
+
+namespace skylease::registry {
+
+/// The routes of the populations with `book_route`, or null if there are none.
+using RouteSource = std::shared_ptr<const RouteTable>;
+
+/// The bookings in a leader's forecast, the uncommitted ones too, by user. That of a generated user
+/// is stored nowhere: it follows from its charge and its route.
+class BookedUsers {
+ public:
+  BookedUsers(CapacityForecast& forecast, const Tunables& tunables, RouteSource routes,
+              Time run_end)
+      : forecast_(forecast),
+        fade_margin_db_(tunables.fade_margin_db),
+        routes_(std::move(routes)),
+        end_epoch_(get_epoch(run_end)) {}
+
+  bool is_empty() const { return users_.empty() && !routes_; }
+  /// Returns the sum of the minimums of all bookings that have not ended.
+  std::uint64_t get_booked_rate_bps() const { return booked_rate_bps_; }
+  /// Replaces the bookings of a customer.
+  void set_bookings(UserId user, const wire::BookingList& list, Epoch epoch);
+  /// Tests `booking` in place of the user's one with its identifier, and keeps it if it fits.
+  std::optional<Quote> try_book(UserId user, const wire::Booking& booking, Epoch epoch);
+
+  /// Whether `user` is a generated one that books its route with each minimum.
+  bool has_route(UserId user, Epoch epoch) const {
+    return routes_ && epoch < std::min(end_epoch_, routes_->get_end_epoch(user));
+  }
+  /// Returns the booking that the charge `entry` of such a user needs.
+  BookedLoad make_route(const LedgerEntry& entry, Epoch epoch) const;
+  /// Tests `route` in place of the user's present one, and reserves nothing.
+  std::optional<Quote> try_quote_route(UserId user, const BookedLoad& route, Epoch epoch);
+  /// Makes the route of a generated user follow its charge `entry`. With null, it ends the route.
+  void update_route(UserId user, const LedgerEntry* entry, Epoch epoch);
+
+  /// If a booking reserves all that `entry` needs in `epoch`, returns the reason of its admission.
+  std::optional<AdmissionReason> find_cover(const LedgerEntry& entry, Epoch epoch) const;
+  /// Removes the bookings that have ended. Returns the users whose cover can have changed without a
+  /// change of their charge.
+  std::vector<UserId> advance_epoch(Epoch epoch);
+
+ private:
+  struct Booking {
+    std::uint64_t id = 0;  ///< 0 for a route.
+    BookedLoad booked;
+    bool is_unprotected = false;
+    BookingHandle handle{};
+  };
+
+  struct User {
+    std::list<Booking> bookings;  ///< The forecast points into them.
+    Epoch review_epoch = 0;
+  };
+
+  void add_booking(UserId user, Booking booking);
+  void remove_bookings(UserId user, const auto& is_removed);
+  /// Also forgets a user without bookings.
+  void schedule_review(UserId user, Epoch epoch);
+  std::optional<Quote> try_quote_replacement(UserId user, std::uint64_t id,
+                                             const BookedLoad& booked, Epoch epoch);
+
+  CapacityForecast& forecast_;
+  double fade_margin_db_;
+  RouteSource routes_;
+  Epoch end_epoch_;
+  std::uint64_t booked_rate_bps_ = 0;
+  boost::unordered_flat_map<UserId, User> users_;
+  std::set<std::pair<Epoch, UserId>> reviews_;
+};
+
+/// Returns the terms and losses of a `Booking` or a `QuoteRequest`.
+LedgerEntry make_entry(const auto& message) {
+  return {.terms = customer::to_service_terms(message.terms()),
+          .loss_db = message.loss_db(),
+          .uplink_loss = UplinkLoss::from_db(message.uplink_loss_db())};
+}
+
+/// Returns the load of a booking with the terms and losses of `entry`.
+inline AdmissionLoad make_booked_load(const LedgerEntry& entry) {
+  return {.terms = entry.terms,
+          .loss_db = entry.loss_db,
+          .is_moving = true,
+          .uplink_loss = entry.uplink_loss};
+}
+
+}  // namespace skylease::registry

@@ -1,0 +1,26 @@
+// The part of a background task that serves quotes and bookings.
+#pragma once
+
+#include "registry/charged_forecast.hpp"
+
+namespace skylease::registry {
+
+struct BookingBatch {
+  struct Request {
+    std::uint64_t serial = 0;
+    wire::BookingQuery query;  ///< The task completes the booking of a change that it accepts.
+    std::optional<wire::BookingAnswer> answer;  ///< Absent if the request needs another task.
+  };
+
+  bool is_empty() const { return rows.empty() && requests.empty(); }
+
+  /// Encoded rows, whose bookings replace those in the forecast before any request is decided.
+  std::vector<std::string> rows;
+  std::vector<Request> requests;
+};
+
+void apply_booking_rows(const BookingBatch& batch, ChargedForecast& charges);
+/// An accepted change is in the forecast at once, and must be proposed before any later hold.
+void decide_booking_requests(BookingBatch& batch, ChargedForecast& charges, Epoch epoch);
+
+}  // namespace skylease::registry

@@ -1,0 +1,72 @@
+// The methods of `ExternalTerminals` for itineraries and bookings.
+#include "core/timing.hpp"
+#include "customer/positions.hpp"
+#include "customer/transitions.hpp"
+#include "terminal_host/external_terminals.hpp"
+#include "terminal_host/journeys.hpp"
+
+namespace skylease::terminal_host {
+
+void ExternalTerminals::resume_journey(wire::Customer& row, bool is_takeover) {
+  const Epoch epoch = get_epoch(context_.get_time());
+  Epoch entry_epoch = is_takeover ? find_last_booking_end(row, epoch) : 0;
+  if (row.has_itinerary()) {
+    const Vec3 origin = to_position(customer::to_lat_lon(row.position()));
+    *row.mutable_position() = Follower(row).get_position(epoch);
+    const Vec3 destination = to_position(customer::to_lat_lon(row.position()));
+    if (origin != destination && customer::is_admitted(row)) row.set_has_moved(true);
+    if (customer::crosses_tile_or_cell_edge(radio_.get_network(), origin, destination, epoch))
+      entry_epoch = epoch;
+  }
+  row.set_entry_epoch(std::max(row.entry_epoch(), entry_epoch));
+  update_booked_rank(row, row.booked_epoch(), epoch);
+  cache_.store_row(row);
+}
+
+void ExternalTerminals::schedule_journey(const wire::Customer& row) {
+  const auto user = to_id<UserId>(row.user());
+  if (const auto entry = journey_epochs_.find(user); entry != journey_epochs_.end()) {
+    journey_queue_.erase({entry->second, user});
+    journey_epochs_.erase(entry);
+  }
+  // A row is applied in the epoch before the one that it describes.
+  const Epoch epoch = get_epoch(context_.get_time());
+  std::optional<Epoch> next_epoch = find_next_booking_change(row, epoch + 1);
+  if (row.has_itinerary()) {
+    const Follower follower(row);
+    const TileId tile = world_.get_user_tile(user, epoch);
+    const std::optional<Epoch> step_epoch = follower.find_next_step(epoch);
+    const TileId next_tile =
+        step_epoch ? customer::get_position_tile(follower.get_position(*step_epoch)) : tile;
+    std::optional<Epoch> change_epoch = follower.find_next_step(epoch + 1);
+    if (next_tile != tile && epoch < *step_epoch - next_tile_epochs) {
+      change_epoch = *step_epoch - next_tile_epochs + 1;
+    } else if (next_tile != tile && world_.get_user_tile(user, *step_epoch - 1) == tile) {
+      radio_.announce_tile(user, next_tile, *step_epoch);
+      terminals_.request_review(user);
+    }
+    if (step_epoch == epoch + 1 && change_epoch)
+      change_epoch = *change_epoch - next_tile_epochs + 1;
+    if (change_epoch) next_epoch = std::min(next_epoch.value_or(*change_epoch), *change_epoch);
+  }
+  if (!next_epoch) return;
+  journey_queue_.emplace(journey_epochs_[user] = *next_epoch - 1, user);
+}
+
+void ExternalTerminals::advance_journeys() {
+  const Epoch epoch = get_epoch(context_.get_time());
+  while (!journey_queue_.empty() && journey_queue_.begin()->first <= epoch) {
+    const UserId user = journey_queue_.extract(journey_queue_.begin()).value().second;
+    journey_epochs_.erase(user);
+    wire::Customer row = cache_.get_rows().find_row(user).value();
+    if (has_journey(row) && !row.is_deleted()) apply_row(std::move(row));
+  }
+}
+
+void ExternalTerminals::record_bookings(const wire::Customer& row) {
+  if (!row.has_booking_list()) return;
+  context_.get_history().add_bookings({get_epoch(context_.get_time()), to_id<UserId>(row.user()),
+                                       row.booking_list().SerializeAsString()});
+}
+
+}  // namespace skylease::terminal_host
