@@ -50,6 +50,13 @@ releases reject, so no other row changed, and ledgers need no new version. Witho
 [The results](../docs/uplink.md#results) are relative to programs that also ignore fairness and link limits, so the row without uplink demand is the reference. With one ratio, pairing
 loses at most 1 point of the downlink. With a mix it loses 7 points in `monsoon` and 15 in `fleet`, since a unit serves one user in both directions. Independent grants could recover those, and no more.
 
+## Searches
+
+On 7c00c763, the seeds 1001 to 2000 of `uplink` and 1001 to 1090 of `uplink-single` had no failure. Two earlier seeds of `uplink-single` fail for one epoch, in deep rain, and neither is traced:
+46 has a `displaced_minimum` by a withdrawn grant, and 50 an `overcommit` of one unit. Both are expected failures in `tests/end_to_end/known_issues/`.
+
+`zanthe-backhaul` ran once, at a tenth of its size with seed 3: 99.989% availability in both directions, 88.9% of the bound, and one untraced `displaced_minimum` after the loss of a zone.
+
 ## What stands in the way
 
 - The checker does not compute the uplink's SINR. That needs the position of each unit's sender in every co-channel beam, and its transmit pattern.

@@ -10,6 +10,7 @@ from search_replay import assert_search_passes
 SEARCH_DIRECTORY = Path(__file__).resolve().parents[2] / "fault_search"
 SEEDS = {
     "several": (4100364,),
+    "uplink-single": (46, 50),
     "low-limits": (3866,),
 }
 REPLAYS = {
