@@ -216,7 +216,9 @@ bool Leadership::has_time_before_pass() const {
 
 std::optional<LeaderAudit> Leadership::audit_users() const {
   if (!users_loaded_ || !environment_.replica.is_ready()) return std::nullopt;
-  // The next tick passes these to the forecast.
+  // The next tick passes queued users to the forecast, unless the leader is stuck.
+  if (users_.has_unregistered_users() && environment_.get_time() > last_idle_time_ + 1s)
+    return std::nullopt;
   const auto& queue = users_.get_unregistered_users();
   const boost::container::flat_set<UserId> queued_users(queue.begin(), queue.end());
   LeaderAudit audit{term_};
