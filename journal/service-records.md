@@ -16,7 +16,9 @@ A grant of a minimum lasts 3 epochs, but `check` voids it when its node dies. So
 A node dies at some time between two maps, and `check` loses the whole epoch of the death: in 40% of the kills the meter is one epoch late, and nothing that a terminal receives shows which.
 
 That is the limit of the bytes' accuracy. The first test had 24 customers under one satellite and 7 faults in 32 s, each of which hit most of them: the error was 0 to +0.47%.
-With 96 customers around the ring and the same faults, it is -0.04 to +0.05% over 60 seeds, and -0.02 to +0.06% in each direction over 40 seeds with uplink minimums and traffic. The test in CI is the second. A beacon on every node would halve the interval.
+With 96 customers around the ring and the same faults, it is -0.04 to +0.05% over 60 seeds, and -0.02 to +0.06% in each direction over 40 seeds with uplink minimums and traffic. CI has the first as an expected failure: 18 of 30 seeds exceed 0.1%, and the worst has 0.51%. A beacon on every node would halve the interval.
+
+In 15 of 60 seeds with planned takeovers, one outage is wrong by more than 1 epoch, because its terminal changed just before the takeover. CI has seed 0 as an expected failure.
 
 Wrong guesses that the comparison found:
 

@@ -1,6 +1,7 @@
 // Service records against the checker's account of the same simulated run. The seeds are those of
 // registry_search_test.cpp.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "checker/measures/outages.hpp"
 #include "checker/records/host_history.hpp"
@@ -18,7 +19,6 @@ namespace {
 using checker::EpochSet;
 using customer::OutageCause;
 
-constexpr int customer_count = 96;
 constexpr Time end_time = 32s;
 constexpr const char* fades = R"(fades = [
   { start_s = 8.03, end_s = 12, loss_db = 6, area = { lat_deg = 0, lon_deg = 12, radius_km = 300 } },
@@ -80,9 +80,9 @@ class UsageSearchTest : public testing::TestWithParam<int> {
 
   void draw_position(wire::TerminalChange& change) {
     change.mutable_position()->set_lat_deg(random.draw_uniform(-1, 1));
-    // A tenth is near the fades.
-    change.mutable_position()->set_lon_deg(
-        random.draw_bernoulli(0.1) ? random.draw_uniform(6, 14) : random.draw_uniform(-180, 180));
+    change.mutable_position()->set_lon_deg(random.draw_bernoulli(near_fade_share)
+                                               ? random.draw_uniform(6, 14)
+                                               : random.draw_uniform(-180, 180));
   }
 
   void create_customers() {
@@ -166,6 +166,16 @@ class UsageSearchTest : public testing::TestWithParam<int> {
             .duration = from_seconds(random.draw_uniform(min_duration_s, min_duration_s + 1))};
   }
 
+  void inject_network_fault() {
+    const auto user = to_id<UserId>(users[random.draw_index(users.size())]);
+    const wire::UserSnapshot state = cluster.read_live_state(user);
+    const std::optional<NodeAddress> leader = cluster.find_leader(RegionId{});
+    NodeSet targets;
+    if (!state.links().empty()) targets.insert({Role::access_node, state.links(0).access_node()});
+    if (leader && random.draw_bernoulli(0.3)) targets.insert(*leader);
+    cluster.inject_fault(draw_outage(0.5), targets);
+  }
+
   NodeSet draw_machine_nodes() {
     return cluster.list_machine_nodes(
         random.draw_index(cluster.get_deployment().scenario.hosts.size()));
@@ -222,8 +232,10 @@ class UsageSearchTest : public testing::TestWithParam<int> {
     EpochSet outages = recorded;
     outages |= expected.lost;
     for (const checker::EpochSpan outage : outages) {
-      EXPECT_NEAR((recorded & outage).get_length(), (expected.lost & outage).get_length(),
-                  1 + (ambiguous & outage).get_length())
+      const Epoch error_epochs =
+          std::abs((recorded & outage).get_length() - (expected.lost & outage).get_length());
+      max_error_epochs = std::max(max_error_epochs, error_epochs);
+      EXPECT_LE(error_epochs, 1 + (ambiguous & outage).get_length())
           << "in epochs " << outage.start << " to " << outage.end << "; the minimum is owed in "
           << testing::PrintToString(list_bounds(expected.guaranteed));
     }
@@ -239,6 +251,8 @@ class UsageSearchTest : public testing::TestWithParam<int> {
     EXPECT_GT(expected_uplink_bytes, 0);
   }
 
+  int customer_count = 96;
+  double near_fade_share = 0.1;  ///< These customers are all under one satellite.
   Random random{static_cast<std::uint64_t>(GetParam())};
   SearchCluster cluster{random, /*has_lossy_relay=*/false, fades};
   TemporaryDirectory directory;
@@ -246,6 +260,7 @@ class UsageSearchTest : public testing::TestWithParam<int> {
   std::vector<std::uint32_t> users;
   std::map<std::uint32_t, std::vector<Epoch>> change_epochs;  ///< By user.
   std::map<NodeAddress, std::uint64_t> batch_numbers;
+  Epoch max_error_epochs = 0;  ///< Of one outage.
   double expected_bytes = 0;
   double recorded_bytes = 0;
   double expected_uplink_bytes = 0;
@@ -253,15 +268,7 @@ class UsageSearchTest : public testing::TestWithParam<int> {
 };
 
 TEST_P(UsageSearchTest, RecordsAgreeWithTheCheckerUnderNetworkFaults) {
-  run_workload(3s, [this] {
-    const auto user = to_id<UserId>(users[random.draw_index(users.size())]);
-    const wire::UserSnapshot state = cluster.read_live_state(user);
-    const std::optional<NodeAddress> leader = cluster.find_leader(RegionId{});
-    NodeSet targets;
-    if (!state.links().empty()) targets.insert({Role::access_node, state.links(0).access_node()});
-    if (leader && random.draw_bernoulli(0.3)) targets.insert(*leader);
-    cluster.inject_fault(draw_outage(0.5), targets);
-  });
+  run_workload(3s, [this] { inject_network_fault(); });
   std::map<checker::OutageCause, std::set<OutageCause>> causes;
   compare_users([&](const usage::TerminalUsage& usage, const ExpectedUsage& expected) {
     expect_agreement(usage, expected);
@@ -313,6 +320,36 @@ TEST_P(UsageSearchTest, FailedInstanceNeitherAddsServiceNorHidesAnOutage) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UsageSearchTest, list_search_seeds());
+
+class UsageUnderOneSatelliteTest : public UsageSearchTest {};
+
+// Each fault hits most customers, and can count one epoch too many. See journal/service-records.md.
+TEST_P(UsageUnderOneSatelliteTest, KnownIssueBytesExceedTheTolerance) {
+  customer_count = 24;
+  near_fade_share = 1;
+  run_workload(3s, [this] { inject_network_fault(); });
+  compare_users(
+      [this](const auto& usage, const auto& expected) { expect_agreement(usage, expected); });
+  const double error = std::abs(recorded_bytes / expected_bytes - 1);
+  EXPECT_LE(error, 0.01);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(error, 0.001), "error");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UsageUnderOneSatelliteTest, testing::Values(1));
+
+class UsageAcrossTakeoversTest : public UsageSearchTest {};
+
+// See `find_ambiguous_epochs`.
+TEST_P(UsageAcrossTakeoversTest, KnownIssueChangeBeforeATakeoverMisplacesSeveralEpochs) {
+  run_workload(7s, [this] {
+    cluster.inject_fault({.action = FaultAction::drain, .duration = 2s}, draw_machine_nodes());
+  });
+  compare_users(
+      [this](const auto& usage, const auto& expected) { expect_agreement(usage, expected); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_error_epochs, 1), "max_error_epochs");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UsageAcrossTakeoversTest, testing::Values(0));
 
 }  // namespace
 }  // namespace skylease
