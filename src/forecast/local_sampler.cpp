@@ -9,6 +9,16 @@ constexpr double tolerated_growth_factor = 1.5;
 /// Excess load outdates an area once it is above this fraction and the sampling margin.
 constexpr double max_excess_per_spare_capacity = 0.5;
 
+/// Returns the account that a scan reads for the tile of `account`, which can be a quote's copy.
+/// The load of a copy must not outdate an area, because no later scan would include that load.
+const TileAccount& find_scanned_account(auto& accounts, const TileAccount& account,
+                                        std::optional<TileAccount>& empty_account) {
+  if (const TileAccount* const stored = accounts.try_find_account(account.tile)) return *stored;
+  empty_account.emplace().tile = account.tile;
+  empty_account->centre = account.centre;
+  return *empty_account;
+}
+
 }  // namespace
 
 bool LocalSampler::Area::is_outdated_for(const TileAccount& account) const {
@@ -22,9 +32,11 @@ bool LocalSampler::Area::is_outdated_for(const TileAccount& account) const {
 }
 
 bool LocalSampler::needs_samples(const TileAccount& account) const {
+  std::optional<TileAccount> empty_account;
+  const TileAccount& scanned = find_scanned_account(accounts_, account, empty_account);
   bool is_scanned = false;
   for (const Area& area : areas_) {
-    if (area.is_outdated_for(account)) return true;
+    if (area.is_outdated_for(scanned)) return true;
     is_scanned = is_scanned || is_in_area(area.centre, account.centre);
   }
   return !is_scanned && account.outlook.is_contended;
@@ -46,8 +58,10 @@ void LocalSampler::continue_sampling(const TileAccount& account, Epoch epoch,
 /// An outdated area keeps its centre, so that the spacing of areas bounds the number of samples.
 void LocalSampler::start_scan(const TileAccount& account, Epoch epoch) {
   Vec3 centre = account.centre;
+  std::optional<TileAccount> empty_account;
+  const TileAccount& scanned = find_scanned_account(accounts_, account, empty_account);
   const auto outdated =
-      std::ranges::find_if(areas_, [&](const Area& area) { return area.is_outdated_for(account); });
+      std::ranges::find_if(areas_, [&](const Area& area) { return area.is_outdated_for(scanned); });
   if (outdated != areas_.end()) {
     centre = outdated->centre;
     areas_.erase(outdated);
