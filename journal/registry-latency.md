@@ -53,7 +53,7 @@ A read became slow because it travels as datagrams, from the agent to the host a
 | The API first asks a host of its own machine directly, and uses the answer if that has a lease | No hop on one machine |
 | A page sends up to 8 ranges at once | With the first, 1,530 to 1,630 listed terminals per second became 4,390 to 4,950 |
 
-A name lookup asks every host, and takes 132 to 134 ms, as before. **10 ms is below one hop**, so it needs a leased copy of all names on each machine, which was not built. Even that would lack the links, which only the host knows. If all hosts are on the API's machine, the API asks them directly.
+A name lookup asks every host, and takes 132 to 134 ms, as before. **10 ms is below one hop**, so it needs a leased copy of all names on each machine, which was not built. Even that would lack the links, which only the host knows. If all hosts are on the API's machine, the API asks them directly: 200 lookups among 2,000 customers on two hosts took 1.1 ms at the median, and 2.7 ms at most.
 Cached routes were left: they are slower by the change of threads that [the HTTP server](http-server.md) describes, and answer 70,000 to 87,000 requests per second.
 
 ## A million customers
