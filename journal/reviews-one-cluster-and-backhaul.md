@@ -22,7 +22,7 @@ The five findings about the checker were repaired later, each with a planted his
 - The registry's leader records its term once per second, which gives both its identity and the term starts. Histories without those rows are judged as before.
 - A rank needs a changed position at the takeover, not a changed tile, because a move out of a tile and back is not recorded.
 - A grant is also accepted if the predecessor crashed, and can have lost its request.
-- Preemptions for backhaul still count as `preemption`. The narrower excuse exposed one failure, `standby_capacity_of_a_bent_pipe_is_partial`.
+- Preemptions for backhaul still count as `preemption`. The narrower excuse exposed a failure of `backhaul` seed 15, which passed again after later changes of timing.
 
 ## Pinned seeds
 

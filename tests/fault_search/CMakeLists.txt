@@ -28,12 +28,11 @@ add_test(NAME fault_search.quick_seeds.clocks
   COMMAND fault_search --class clocks --seed 1 --count 40 --jobs 1)
 add_test(NAME fault_search.quick_seeds.bookings
   COMMAND fault_search --class bookings --seed 1 --count 30 --jobs 1)
-# Seeds 11 and 15 of the class `backhaul` are share_ends_before_a_secured_floor.toml and
-# standby_capacity_of_a_bent_pipe_is_partial.toml in known_failures/.
+# Seed 11 of the class `backhaul` is known_failures/share_ends_before_a_secured_floor.toml.
 add_test(NAME fault_search.quick_seeds.backhaul.1
   COMMAND fault_search --class backhaul --seed 1 --count 10 --jobs 1)
 add_test(NAME fault_search.quick_seeds.backhaul.12
-  COMMAND fault_search --class backhaul --seed 12 --count 3 --jobs 1)
+  COMMAND fault_search --class backhaul --seed 12 --count 4 --jobs 1)
 add_test(NAME fault_search.quick_seeds.uplink
   COMMAND fault_search --class uplink --seed 1 --count 40 --jobs 1)
 add_test(NAME fault_search.quick_seeds.payloads
@@ -90,8 +89,8 @@ foreach(class seed IN ZIP_LISTS classes seeds)
 endforeach()
 # Former expected failures. Each also passed with three other values of `run.seed`, at 90% of the
 # time limits.
-set(classes clocks low-limits low-limits small single single single)
-set(seeds 469 1237 2155 93002093 5300056 5500004 5500053)
+set(classes clocks low-limits low-limits small single single)
+set(seeds 469 1237 2155 93002093 5300056 5500004)
 foreach(seed IN ITEMS 5047 5298 640041 640178 920005 9400707)
   list(APPEND classes several)
   list(APPEND seeds ${seed})

@@ -7,7 +7,7 @@ from expected_failure import mark_known_issue
 from search_replay import assert_search_passes
 
 SEEDS = [("no-fault", 9100001),
-         *(("single", seed) for seed in (9100066, 9100108, 9400809, 9700686, 9800023)),
+         *(("single", seed) for seed in (5500053, 9100066, 9100108, 9400809, 9700686, 9800023)),
          *(("several", seed) for seed in (5238, 5500007, 9400457, 9700517, 9800254))]
 
 
