@@ -317,8 +317,8 @@ HttpResponse list_bookings(ClusterView& view, const RouteRequest& request) {
 
 void add_booking_routes(Router& router, ClusterView& view) {
   const auto add_route = [&](const char* method, const char* path, auto handler,
-                             RouteOptions options = {}) {
-    router.add_route(method, path, std::bind_front(handler, std::ref(view)), std::move(options));
+                             const RouteOptions& options = {}) {
+    router.add_route(method, path, std::bind_front(handler, std::ref(view)), options);
   };
   const RouteOptions change_options{.headers = {"idempotency-key"}};
   add_cached_route(router, "/v1/capacity", capacity_max_age, [&] { return get_capacity(view); });
