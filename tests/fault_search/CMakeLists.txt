@@ -56,7 +56,7 @@ foreach(name IN ITEMS cruise fleet monsoon)
   add_replay_tests(${PROJECT_SOURCE_DIR}/scenarios/${name}.toml --reseeds 1)
 endforeach()
 add_replay_tests(cases/convoy-orthogonal.toml)
-add_replay_tests(cases/port.toml)
+add_replay_tests(cases/port*.toml)
 add_replay_tests(cases/host-crash-in-election.toml)
 add_replay_tests(cases/failover-under-12000-satellites.toml)
 # Regressions of the realistic classes.
