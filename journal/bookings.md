@@ -31,16 +31,47 @@ The booked rank is an upper limit on a terminal's entry epoch. Claims carry that
 
 All are from one core of a loaded machine.
 
-| Case | Result |
-|---|---|
-| Convoy of `cases/convoy.toml`, unbooked | 1,510 admitted, 99.99976%, worst tile 99.984% |
-| The same with `book_route` | 728 admitted, 100% |
+| Case in `tests/fault_search/cases`, 1,800 s | Admitted | Availability |
+|---|---|---|
+| `port.toml` without its rain and kill | 66 ships, 19 buyers | 100% |
+| `port.toml` | 66 ships, 16 buyers | Ships 99.9997%, buyers 99.9976%; none suspended |
+| The same without `book_route` | 66 ships, 86 buyers | Ships 99.83%, buyers 99.992%; 1,990 user-epochs suspended |
+| `convoy-booked.toml`, also with a kill of the town's busiest satellite | 193 vehicles, 534 residents | 100% |
+| `convoy.toml` | 1,510 | 99.99976%, worst tile 99.984% |
+
+No run has a violation. A booked convoy takes its capacity in the town from the start, so half as many users are admitted.
+
+| Share of a linear program over time; the target is 85% | Latitude 5 | Latitude 41 |
+|---|---|---|
+| Convoy at 50 km/h, empty port | 90.6% | 92.2% |
+| The same with buyers in the port | 92.6% | 98.1% |
+| Convoy at 2,000 km/h, empty port | 81.1% | 89.4% |
+| The same with buyers in the port | 99.5% | 98.1% |
+| Arrivals from all sides, buyers in the port | 99.5% | Not run |
+| The same with buyers within 200 km | 70.4% | Not run |
+| Two successive port calls | 98.8% | Not run |
+| A lane of 20 degrees | 55.7% | Not run |
+
+The port is at the centre of a tile. With an earlier version and a port off the centre, the two cases with buyers in the port at 2,000 km/h and from all sides reached 77% and 79%, and buyers within 200 km 61%.
+
+| The forecast beside 50,000 voyages of a week, without the API and Raft | Median | p99 | Target for p99 |
+|---|---|---|---|
+| Quote a position | 15 ms | 33 ms | 50 ms |
+| Book a voyage | 34 ms | 334 ms | 2 s |
+| Quote a voyage | 183 ms | 312 ms | |
+| Admit an open-ended minimum | 0.08 ms | 13 ms | |
+| A new leader inherits a booking | 0.012 ms | 0.035 ms | |
+
+A position's quote first took 240 ms at p99. Computing the booked share once per quote made that 84 ms, and keeping a survey's links for the placements 33 ms.
+
+**Bug.** A booking is tested on a copy of a tile's account. Beside a full area, the copy's load outdated the area's scan, and no new scan included that load, so the request was never decided.
+Only stored accounts now outdate a scan. `port-in-rain.toml` took over 2 s for each simulated second, and now takes 5 s in all.
 
 **Wrong guess.** The first port cases suspended no ship even without bookings, because the failure margin and the fade margin covered 66 late arrivals. Only a failure together with a fade shows the difference.
 
 ## What stands in the way
 
-- A tile's limit is that of its tightest instant of a day, whenever the booking is there, and two neighbours are each taken at their tightest. That is most of the gap to the linear program.
+- A tile's limit is that of its tightest instant of a day, whenever the booking is there, and two neighbours are each taken at their tightest. That is the likely cause of most of the gap to the linear program.
 - A booking near a full area needs the exact placement in each tile, which is the tail of the latencies. It runs on the registry's one forecast thread, beside the holds.
 - Nothing tests a booking again after the network has lost capacity.
 - Cells are not counted, since a booking's time would need their ledgers too.
