@@ -45,9 +45,10 @@ RunContext::RunContext(const Scenario& scenario, const Network& network, const W
   const QuorumHistory registry_quorum =
       replay_quorum(network, history.summary, connectivity, network.get_registry_layout(),
                     read_registry_leaders(history, network), Role::registry);
+  const std::vector<LeaderHistory> region_leaders = read_region_leaders(history, network);
   for (const Region& region : network.regions) {
     const auto id = to_id<RegionId>(controller_paths.size());
-    const LeaderHistory leaders = read_region_leaders(history, network, id);
+    const LeaderHistory& leaders = region_leaders[to_index(id)];
     const QuorumHistory quorum =
         replay_quorum(network, history.summary, connectivity, region, leaders);
     no_quorum_times.push_back(quorum.excused_times -

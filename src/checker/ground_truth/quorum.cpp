@@ -181,26 +181,32 @@ TimeSet unite_times(std::span<const TimeSet> sets) {
   return times;
 }
 
-std::set<Time> find_term_starts(const RunHistory& history, RegionId region) {
+std::map<std::pair<RegionId, Term>, Time> find_term_starts(const RunHistory& history) {
   if (std::ranges::none_of(history.summary.faults, &FaultRecord::empties_disk)) return {};
-  std::map<Term, Time> starts_by_term;
+  std::map<std::pair<RegionId, Term>, Time> starts;
   for (const RecordFile& file : history.files) {
     if (file.node.role != Role::access_node) continue;
     HistoryReader(file).visit_rows<PlanRecord>([&](const PlanRecord& plan) {
-      if (plan.region != region || plan.result != PlanResult::accepted) return;
-      Time& start = starts_by_term.try_emplace(plan.term, plan.time).first->second;
+      if (plan.result != PlanResult::accepted) return;
+      Time& start = starts.try_emplace({plan.region, plan.term}, plan.time).first->second;
       start = std::min(start, plan.time);
     });
   }
-  std::set<Time> starts;
-  for (const auto& [term, start] : starts_by_term) starts.insert(start);
   return starts;
 }
 
 }  // namespace
 
-LeaderHistory read_region_leaders(const RunHistory& history, const Network& network, RegionId id) {
-  return {read_leading_times(history, network.get_region(id)), find_term_starts(history, id)};
+std::vector<LeaderHistory> read_region_leaders(const RunHistory& history, const Network& network) {
+  std::vector<LeaderHistory> leaders;
+  leaders.reserve(network.regions.size());
+  for (const Region& region : network.regions)
+    leaders.push_back({read_leading_times(history, region)});
+  for (const auto& [key, start] : find_term_starts(history)) {
+    if (const std::size_t index = to_index(key.first); index < leaders.size())
+      leaders[index].term_starts.insert(start);
+  }
+  return leaders;
 }
 
 LeaderHistory read_registry_leaders(const RunHistory& history, const Network& network) {

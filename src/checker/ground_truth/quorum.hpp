@@ -28,7 +28,8 @@ struct LeaderHistory {
 };
 
 /// Reads only what the run's faults make relevant. A term starts when an access node accepts it.
-LeaderHistory read_region_leaders(const RunHistory& history, const Network& network, RegionId id);
+/// The result is indexed by region.
+std::vector<LeaderHistory> read_region_leaders(const RunHistory& history, const Network& network);
 LeaderHistory read_registry_leaders(const RunHistory& history, const Network& network);
 
 /// A region has a quorum while a replica reaches a gateway and either a majority of voting replicas
