@@ -68,6 +68,37 @@ Receipts are the exception: they reach their host up to one epoch later than in 
 | Faster history | Under 1% of a host |
 | Review neighbouring idle users together | An estimated 0.2 cores, and every history would change |
 
+## Full size
+
+`zanthe-faults` on an idle virtual machine with 32 AMD EPYC cores, alternately, with seeds 30201 to 30203. All six runs are valid and have no violation. The second program is bb176eb9 with the kept changes,
+so it also has the new copy rules, payloads and the uplink. Availability is from those rules.
+
+| | 28c99c20 | With these changes | Limit |
+|---|---|---|---|
+| Access nodes, cores | 5.40; 5.35; 5.54 | 3.60; 3.52; 3.60 | 2.0 |
+| Terminal hosts | 4.28; 4.14; 4.35 | 4.31; 4.15; 4.23 | 1.7 |
+| Controllers | 1.80; 1.68; 1.72 | 1.78; 1.68; 1.72 | 0.7 |
+| Gateways | 1.18; 1.15; 1.23 | 0.89; 0.87; 0.89 | 0.6 |
+| All | 12.7; 12.3; 12.8 | 10.6; 10.2; 10.4 | 5.0 |
+| Peak memory, MiB | 7,353; 7,355; 7,331 | 6,376; 6,330; 6,368 | |
+| Loop iterations of an access node per epoch | 3.9 to 4.2 | 1.8 to 1.9 | |
+| Lag p99.9, ms; late maps | 10, 6, 20; 180, 31, 10,034 | 6, 6, 6; 72, 0, 1 | |
+| Longest restore of a minimum after a cut; after a kill or pause, ms | 250; 151, 152, 151 | 252; 150, 132, 227 | |
+| Late users after failures | 2,699; 2,915; 2,895 | 2,903; 3,824; 3,944 | |
+| Lost epochs per million | 23.2; 24.3; 24.3 | 9.2; 9.6; 9.1 | |
+
+Late users after failures rose in all three runs. That was not attributed to a change.
+
+## What stands in the way
+
+Both targets are missed, and so are the intermediate ones of 7.5 cores and 5 GiB.
+
+- **Terminal hosts** are now the largest role, and gained nothing. A review costs about 6 µs with all else included. It touches a terminal, its links, antenna, vehicle, timers, signals and frames, each on another page, and prefetches
+  stall on those pages too. One record for each user, with its links and position inline, would halve the pages. That was not built.
+- **Access nodes** send six maps and beacons per epoch, because hosts divide each population separately, and a satellite therefore serves several hosts of one area. Hosts that divide the Earth would need other user identifiers.
+- **Memory**, scaled from the part above: hosts 2.2 GiB (a terminal 448 bytes before the uplink, a vehicle 168, a link 136), controllers up to 1.7 GiB, and access nodes about 1.2 GiB. Each satellite has 188 KiB of
+  orbits, only to compute injected delays. Epochs of 32 bits and a smaller vehicle for fixed users would save an estimated 0.5 GiB.
+
 ## Peaks
 
 A part around Kisangani, with 255,000 users on 4 cores, reproduces the `slow_restore` of `correlated-failures`. The cause is not access node 60, which only names the dropped link.
