@@ -22,7 +22,7 @@ class GatewayPool {
   /// Returns the share of the minimums that does not fit after the loss of the largest gateway, or
   /// with dedicated copies and without a loss, beside `booked_kbps` of bookings.
   double get_excess_share(double booked_kbps = 0) const;
-  bool is_limited() const { return capacity_kbps_ < unlimited_kbps; }
+  bool is_limited() const { return surviving_kbps_ < unlimited_kbps; }
   /// Returns what best-effort floors and minimums leave free without a loss; negative if too much.
   double get_spare_floor_kbps() const {
     return capacity_kbps_ - minimum_kbps_ - copy_kbps_ - best_effort_kbps_;
