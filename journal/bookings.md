@@ -29,7 +29,7 @@ The booked rank is an upper limit on a terminal's entry epoch. Claims carry that
 
 ## Measurements
 
-All are from one core of a loaded machine.
+All are from a loaded machine, and from one core unless stated.
 
 | Case in `tests/fault_search/cases`, 1,800 s | Admitted | Availability |
 |---|---|---|
@@ -61,6 +61,9 @@ The port is at the centre of a tile. With an earlier version and a port off the 
 | Quote a voyage | 183 ms | 312 ms | |
 | Admit an open-ended minimum | 0.08 ms | 13 ms | |
 | A new leader inherits a booking | 0.012 ms | 0.035 ms | |
+
+Through the API, with the cluster and the client on two cores, 50,000 bookings took 259 s. A position's quote then took 32 ms at the median and 60 ms at p99, which misses the target; beside 20,000 bookings the p99 was 39 ms.
+A voyage's booking took 114 ms at p99, and its quote 271 ms.
 
 A position's quote first took 240 ms at p99. Computing the booked share once per quote made that 84 ms, and keeping a survey's links for the placements 33 ms.
 
