@@ -49,7 +49,8 @@ std::vector<std::uint32_t> list_groups(const Itinerary& itinerary) {
 
 template <typename Key>
 void add_to_entry(std::map<Key, double>& sums, Key key, double value) {
-  if (std::abs(sums[key] += value) < negligible_load) sums.erase(key);
+  const double sum = sums[key] += value;
+  if (std::abs(sum) < negligible_load) sums.erase(key);
 }
 
 /// `steps` are in order of time.
