@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <array>
-#include <regex>
+#include <boost/regex.hpp>
 
 #include "core/resources.hpp"
 #include "fault_search/backhaul_generator.hpp"
@@ -84,8 +84,9 @@ std::string add_random_payloads(const std::string& toml, std::uint64_t seed, boo
   PayloadGenerator generator(seed);
   if (!has_uplink) return generator.extend_scenario(toml, seed);
   // That function's terminal type would give a population two.
-  static const std::regex type_line("terminal_type = .*\n");
-  generator.extend_scenario(std::regex_replace(add_uplink_terms(toml, seed), type_line, ""), seed);
+  static const boost::regex type_line("terminal_type = [^\n]*\n");
+  generator.extend_scenario(boost::regex_replace(add_uplink_terms(toml, seed), type_line, ""),
+                            seed);
   return generator.add_uplink_keys();
 }
 
