@@ -84,3 +84,44 @@ My guess that the burst of 2 million arrivals per second was the cause was wrong
 
 **The next question:** the forwarders now have a niceness of -20, the registry has a higher priority and longer timeouts, retries back off, and leaders open fewer sessions.
 Does that end the collapse on 200 cores? If not, do 400 pass? One machine has no forwarder beside 1,600 nodes and no tunnel, so it cannot tell.
+
+## 20 million users on 200 and 400 cores at ad62ea5f
+
+Fresh machines of the same kind, one run each of the whole `zanthe-10x-hotspots`. The launchers and nodes ran with a niceness of 5, so that the tunnel came first.
+The changes were not measured one by one.
+
+**200 cores (seed 32003) no longer collapse, but are saturated throughout.** 17.5 million users were admitted after 80 s, with 1.19 million minimums, of which 1.07 million were served.
+The registry kept its leader, and 14,475 access nodes had a gateway. Regions started 989 terms. The history was not checked.
+
+**400 cores (seed 32004) serve them.** 19.6 million were admitted, and 1,430,645 of 1,430,813 minimums served at the end. 365,000 were refused, nearly all for the best-effort floor.
+
+| Phase, 400 cores | Limit | Half | 90% | Slowest 1% | Last | Why the last were last |
+|---|---|---|---|---|---|---|
+| Arrivals: a machine of terminal hosts has 99% of its users admitted, to 2 s | 10.4 s | 14 s | 18 s | | 24 s | More work: the later eight have 102,000 minimums or more instead of 67,000. The last also lost up to 38% of its CPU time to other guests |
+| One request | 0.2 to 0.4 s | 376 ms | | 2,307 ms | 4,944 ms | Not traced |
+| The restore of a minimum after kills and pauses | 0 to 100 ms | 501 ms | | 2,821 ms | 4,621 ms | Not traced |
+| A planning pass | | 10.9 ms | | 49.8 ms | 227 ms | Not traced. The busiest controller thread used 80% of a CPU |
+| A failover, 6 of them | About 0.3 s | 478 ms | | | 493 ms | Waiting for round trips |
+
+The run **failed, and is invalid** by a generator lag of 53 ms: 99.925% availability, and 92.6% in the worst tile, which is in the Pacific. It had 49,371 `unadopted_claim`, 43,119 `slow_restore`,
+7,833 `displaced_minimum`, 5,991 `unserved_minimum`, 65 `leaked_lease` and one `lost_admission` (no link for 6.5 s), and no double grant. 56% of the lost epochs are missed maps, and 30% changes of beam.
+The history of 6.3 GiB was not kept. No machine was destroyed or partitioned.
+
+Cores from 20 to 76 s, with 400 and, in brackets, with 200:
+
+| Machines | Cores | Nodes computing | Nodes in the kernel | Launchers | Tunnel, sampler, system | Taken by the hypervisor | Threads waiting for a CPU |
+|---|---|---|---|---|---|---|---|
+| Terminal hosts | 128 (64) | 60.2 (39.3) | 7.8 (6.0) | 4.8 (3.5) | 15.6 (8.5) | 7.0 (4.2) | 165 (341) |
+| Access nodes | 144 (72) | 38.3 (29.8) | 12.1 (9.2) | 11.5 (8.3) | 19.2 (12.9) | 13.6 (6.6) | 739 (3,458) |
+| Controllers, gateways | 128 (64) | 23.8 (28.9) | 7.8 (10.1) | 5.6 (5.2) | 14.2 (11.0) | 10.9 (4.3) | 70 (412) |
+
+The nodes use 150 cores, or 7.5 per million users. That is 1.45 times the 5.2 of 2 million users on one faster machine, and 14 times the limit of the work alone. Few threads were on disk: 1.6 on average.
+
+What stands in the way of 200 cores:
+
+- **The machines are busy, so each needs less to do.** The nodes' mean of 150 cores and about 70 for forwarding and the tunnel exceed 200 before any peak.
+- **Terminal hosts take 68 cores, 1.6 times as much per user as with 2 million.** They made 34 million restores and 655 million reviews in 80 s; `zanthe-faults` has 0.3 and 82 million in 140 s.
+  Most restores came through group grants (19.6 million), and 5.9 million links were lost. My guess is late maps, of which there were 984,000, from the machines that lost 40% or more of their CPU time. That was not traced.
+- **4.9 million datagrams per second**, half of them from access nodes, which had 186,000 sessions with terminal hosts. That is 460 access nodes per host, against 143 with 2 million users.
+
+`check` of that run spent its first 8 minutes on one thread, because it read all plans once per region after a fault had emptied a disk. It now reads them once. The rest took 11 minutes on 8 cores.
