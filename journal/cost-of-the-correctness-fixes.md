@@ -53,7 +53,7 @@ With seed 7302, one best-effort restore of e7c9cfa took 45 s without a violation
 
 Single runs with seed 7301 of the source of 88ec107: `zanthe-faults-lossy`, `plane-failure` and `reconnect-flood` were valid without a violation. `zanthe-faults` was invalid
 by a lag of 47 ms, with 28 `displaced_minimum`. Moving 100,000 customers with automatic splits took 134 s and broke no promise, but was invalid by a lag of 54 ms.
-[`double-grant`](bug-lock-wait-multiplies-requests.md) has its own record.
+[`double-grant`](bugs/lock-wait-multiplies-requests.md) has its own record.
 
 ## Other scenarios at 59cd28f
 

@@ -283,8 +283,8 @@ The same model reviewer read these diffs, and ran no test. Changes that only add
 | `OnlyTheFirstChangeWaitsForARegionWithoutAQuorum` stops both regions | Accepted. Its limits required a confirmation without a copy beside a working region. That case now allows 3 s and 1 s instead of 2 s and 50 ms | |
 | `LeadersWithoutACommonAccessNodeAdmitNoMoreThanFits` | Accepted. The lock's holder may admit all that fits, and the capacity assertion is unchanged | |
 | `RepetitionWithAnEarlierEpochAdvancesTheAdditions` adds its satellite between two slots | Accepted, but it lost the only repetition in the same slot with an earlier epoch | That input is a further case |
-| `convoy-orthogonal` became an expected failure | It accepted any number of `overcommit` | It is an ordinary test again. It passes through a change of timing, so no test shows [its bug](bug-confirmation-blocks-a-replacement.md) |
-| `departures_in_a_shortage` became an ordinary test, then an expected failure again | Accepted. It shows [another bug](bug-guaranteed-replacement-is-withdrawn.md), and `CounterTest` still requires no `unserved_minimum` | |
+| `convoy-orthogonal` became an expected failure | It accepted any number of `overcommit` | It is an ordinary test again. It passes through a change of timing, so no test shows [its bug](bugs/confirmation-blocks-a-replacement.md) |
+| `departures_in_a_shortage` became an ordinary test, then an expected failure again | Accepted. It shows [another bug](bugs/guaranteed-replacement-is-withdrawn.md), and `CounterTest` still requires no `unserved_minimum` | |
 | Two planted tests of `tests/independent` release earlier | Accepted: they follow `release_after_map`, and keep both sides | |
 | Expected failures became ordinary tests | Accepted. Those of `status` and of a move out of a cell wait 120 s instead of 3 s; `CellMoveTest` keeps 3 s for the second | The test of a higher minimum also asserts the new rate |
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Three rounds of heuristics (bug-table-columns-misread.md, bug-long-row-read-shifted.md) compared a short row's values with the ranges of the
+Three rounds of heuristics (bugs/table-columns-misread.md, bugs/long-row-read-shifted.md) compared a short row's values with the ranges of the
 other rows. They still turned a minimum of 0 into 2 Mbit/s and 1.5 Mbit/s into 1 kbit/s, with a warning, and skipped the valid `C,1,104`.
 Whether a row was used depended on its neighbours. `min_rate_mbps` and a cell's `range` were unknown names, and so gave defaults.
 

@@ -1,5 +1,5 @@
 // Makes room for minimums whose beams are all full, by moving those that have another beam. See
-// journal/bug-full-beam-is-not-repacked.md.
+// journal/bugs/full-beam-is-not-repacked.md.
 #include "core/timing.hpp"
 #include "scheduler/planner.hpp"
 

@@ -9,4 +9,4 @@ Independent model testers edited an element file after an `apply`, and set the s
 **Test.** `ScenarioEditsTest.ElementFilesAreComparedAfterAnApply`, and `test_up_refuses_an_expired_directory` in
 `tests/end_to_end/test_launcher_faults.py`.
 
-For added, removed or older records, see bug-up-accepts-added-element-records.md.
+For added, removed or older records, see up-accepts-added-element-records.md.

@@ -12,7 +12,7 @@ added fields, so no format version changed.
 
 **What remains.**
 
-- A change that is [confirmed without a quorum](bug-change-confirmed-before-its-copy.md) has no copy.
+- A change that is [confirmed without a quorum](change-confirmed-before-its-copy.md) has no copy.
 - If all directories are rolled back, no process has a trace of the later changes.
 - Backups of several machines differ in time. Settings converge to the newest backup. An admission that the ledgers' backup lacks is
   decided again, and can be refused.

@@ -13,7 +13,7 @@ unconfirmed access node asks terminal hosts, so a cluster without active users s
 its gateways' time against its hosts. After a step back, it waits for every epoch that it announced.
 
 **Tests.** `ClusterTimeTest.IsolatedZoneStaysUnconfirmedAndStepsAfterTheCut`; `fault_search --class clocks`, in which
-12 of seeds 1 to 40 broke a promise of service before the fix, and none does now. Of seeds 1 to 1,000, only seed 107 failed then, for [another reason](bug-controllers-wait-for-a-calibration.md).
+12 of seeds 1 to 40 broke a promise of service before the fix, and none does now. Of seeds 1 to 1,000, only seed 107 failed then, for [another reason](controllers-wait-for-a-calibration.md).
 
 **Cost.** After a restart of all nodes, no region has a leader until a terminal host and an access node run. A restarted access node
 sends one request per host every 5 s. `TimeRequest` and `TimeResponse` each have a new field.

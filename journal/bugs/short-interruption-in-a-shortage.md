@@ -13,7 +13,7 @@ among those waiters. A floor of the kind `first_unit` was rejected, because its 
 **Not fixed.** A cut between two probes loses no message, so no node can tell that run from one without the cut. Faster probes only
 shorten the cuts that stay hidden. Giving every waiter a unit in every 2 s needs one free unit per 20 waiters, and floors can leave none.
 
-**A hold on a reordering relay** was open then, and has [a fix](bugs/recoveries-that-never-started.md). After a hold of 319 ms, idle users get no unit in 14 of 41 seeds of `known_failures/hold_on_a_reordering_relay`.
+**A hold on a reordering relay** was open then, and has [a fix](recoveries-that-never-started.md). After a hold of 319 ms, idle users get no unit in 14 of 41 seeds of `known_failures/hold_on_a_reordering_relay`.
 Every probe is answered in the end. Measuring the silence in `detect_past_cut` without late replies also gave 14. A threshold below 300 ms is untried, because
 one lost probe could then start the recovery of all users of a node.
 

@@ -11,7 +11,7 @@ a tile or cell, by which the rebuilt terminal ranks. Reads wait like changes. So
 tells a restarted host the highest revision that it has relayed. A disk with that revision is current.
 
 **Cost.** After a restart of the launcher, or from an older disk, listings get 503 until every region has had a leader. A terminal whose last move had not
-reached its ledger [waits up to 2 s](bug-unreported-move-blocks-reports.md) for the region of its copy.
+reached its ledger [waits up to 2 s](unreported-move-blocks-reports.md) for the region of its copy.
 
 **What remains.** Until it is rebuilt, an outdated minimum claims floors at its old position. No fix is possible: without a region, the host cannot tell an outdated directory from a current
 one, and a current minimum must be restored without any controller (`OlderDiskTest.AnUnverifiedMinimumIsServed`).

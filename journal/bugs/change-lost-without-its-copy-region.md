@@ -19,6 +19,6 @@ Fallback copies are never removed, and lengthen later scans of their region.
   so it confirms. `known_issues/test_unreplicated_changes.py` shows that loss. Writing to single replicas would not help there either, because all are paused.
 - *The fallback region is down at the recovery, and the first region never got the copy.* The host then shows the older settings until the fallback region
   returns. Waiting instead would let any region's outage stop every restarted host: a write that needs
-  either of two regions, and a read that needs only one, cannot always meet. [Changes in that time are merged](bug-change-overrides-a-fallback-copy.md).
+  either of two regions, and a read that needs only one, cannot always meet. [Changes in that time are merged](change-overrides-a-fallback-copy.md).
 
 **Tests.** `FallbackCopyTest` and `CopyOutageTest.ChangeWaitsForSlowDisks`.

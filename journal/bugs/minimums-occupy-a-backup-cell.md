@@ -5,7 +5,7 @@
 - **Invariant and fix.** With under two satellites in view, a stationary minimum is on another cell only while its nearest cannot carry it. It returns after `dwell_epochs`, or at once if another minimum finds no room on that cell.
 - **Result.** On real processes all 170 are admitted. Nobody is suspended 1 s after the failure, also without a leader, or 2 s after the northern cell's restart.
 - **Failed attempt.** A first version reverted a return during its handover, when both cells serve, so 87 of 188 stayed on the middle cell.
-- **Cost.** A cell's failure hits all minimums to which it is nearest. In 1,577 random simulations of 2 to 4 overlapping cells with faults, lost minimum epochs rose by 1.3%, link changes by 4%, and handovers with a gap from 21 to 24. Admissions and traffic stayed within 0.2%. Neither program had a violation. In 500 more, with the [relocation by terminals](bug-single-links-stay-on-a-contended-beam.md), which was later undone, lost epochs rose by 3.2%.
+- **Cost.** A cell's failure hits all minimums to which it is nearest. In 1,577 random simulations of 2 to 4 overlapping cells with faults, lost minimum epochs rose by 1.3%, link changes by 4%, and handovers with a gap from 21 to 24. Admissions and traffic stayed within 0.2%. Neither program had a violation. In 500 more, with the [relocation by terminals](single-links-stay-on-a-contended-beam.md), which was later undone, lost epochs rose by 3.2%.
 - **Tests.** `BackupCellTest`.
 
 ## Open

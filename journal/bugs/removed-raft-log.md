@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester. After `down` and `up` the replica exited with "format version N is not supported", and its region had no leader.
 
-**Cause.** The [same append](bug-append-to-a-changed-terminal-log.md) created a file without a header. Its first `LogUpdate` parsed as a
+**Cause.** The [same append](append-to-a-changed-terminal-log.md) created a file without a header. Its first `LogUpdate` parsed as a
 `FileHeader` whose version was the term.
 
 **Missing invariant.** An append goes only to the file that the writer last left, and a file without a leading snapshot is damaged.

@@ -13,4 +13,4 @@ minutes. `status` showed neither.
 confirmed. The first confirmation steps the clock, as does a majority that contradicts it for 3 s. `status` lists such nodes.
 
 **Tests.** `ClusterTimeTest.NoReplicaLeadsUntilARunningClockConfirmsItsTime` and
-`IdleSatellitesAdoptTheTimeOfTerminalHostsThatStartLate`. [The cost](bug-unconfirmed-clock-grants-twice.md) is that of confirmation.
+`IdleSatellitesAdoptTheTimeOfTerminalHostsThatStartLate`. [The cost](unconfirmed-clock-grants-twice.md) is that of confirmation.

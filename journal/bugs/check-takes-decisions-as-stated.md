@@ -21,7 +21,7 @@
 | Only with a minimum or demand | 886 to 1,031 in three seeds of `vehicles_after_a_host_restart`: minimums that return to full beams |
 | Also only without a suspension notice | 35 to 56 there: best-effort users that get no unit for over 3 s |
 
-The brief requires another visible link at the drop, and lets best effort be delayed, so `src/checker` keeps its rule. See [the disagreement](bug-checkers-disagree.md).
+The brief requires another visible link at the drop, and lets best effort be delayed, so `src/checker` keeps its rule. See [the disagreement](checkers-disagree.md).
 
 `tests/independent` also counted a request as unanswered if a restart had replaced it by one that was answered: 12 false violations in `several` 910010.
 `test_answer_to_a_later_request_ends_the_wait_of_a_replaced_one` has both sides of the limit.

@@ -11,4 +11,4 @@ control channel discards invalid and oversized messages. `up` recreates deleted 
 **Test.** `test_retirement_and_drain_need_no_write`, `test_node_restarts_without_its_log` and
 `test_up_recreates_deleted_directories` in `tests/end_to_end/test_launcher_faults.py`.
 
-**Cost and limits.** `up` needs space for the keys and the network file; see bug-up-exits-on-a-full-disk.md.
+**Cost and limits.** `up` needs space for the keys and the network file; see up-exits-on-a-full-disk.md.

@@ -1,6 +1,6 @@
 # A move just before `down` blocked a customer's reports
 
-**Found by** an independent model tester, as a regression of [the check of stored positions](bug-outdated-host-reports-old-positions.md). After `up`, a
+**Found by** an independent model tester, as a regression of [the check of stored positions](outdated-host-reports-old-positions.md). After `up`, a
 best-effort customer got no grant for as long as the region of its copy had no quorum, although its own region worked.
 
 **Cause.** The ledger had another tile than the host, and the host took that as a sign that its disk was older. Here the ledger was older.

@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester. After a start from older logs, 20 of 20 refused changes read as decided, with the old terms and no `change_refusal`.
 
-**Cause.** The copy of such a terminal has the terms in force, [so that the change is not repeated](bug-recovery-repeats-refused-change.md), and had nothing else of the change.
+**Cause.** The copy of such a terminal has the terms in force, [so that the change is not repeated](recovery-repeats-refused-change.md), and had nothing else of the change.
 
 **Fix.** The copy has the reason, and the rebuilt terminal shows it and keeps it in its later copies.
 

@@ -11,7 +11,7 @@ the checker left out all of their units, including the one that the restore prom
 
 **Test.** `DisplacementTest.PreemptionByTheFirstUnitOfALaterArrivalIsNoOvercommit`. It also shows that a unit without a lost link, or a second unit, still counts.
 
-**Not explained.** `convoy` with seed 70913 already passed before this change, so its violation could not be traced. `no-fault` 1100128 has [another cause](bug-confirmation-blocks-a-replacement.md).
+**Not explained.** `convoy` with seed 70913 already passed before this change, so its violation could not be traced. `no-fault` 1100128 has [another cause](confirmation-blocks-a-replacement.md).
 
 ## Inferred first units hid violations
 

@@ -6,7 +6,7 @@
 
 **Missing invariant.** At any instant, the disk has a recent state from which the open segment can be closed.
 
-**Fix.** Hosts and the launcher replace [checkpoint files](../docs/history.md#state-directories) on their output threads. The reader uses the prefix of each record file that its checkpoint names.
+**Fix.** Hosts and the launcher replace [checkpoint files](../../docs/history.md#state-directories) on their output threads. The reader uses the prefix of each record file that its checkpoint names.
 No existing format changed, and earlier programs ignore the new files.
 
 **Tests.** `tests/end_to_end/test_crashed_segments.py`, for a crash of the launcher and of one host.

@@ -1,6 +1,6 @@
 # An orbit update over an hour ahead hid a difference between machines
 
-**Found by** an independent model tester, as a regression of [the comparable digest](bug-false-network-difference.md). `host_differences` was empty although the present orbits differed.
+**Found by** an independent model tester, as a regression of [the comparable digest](false-network-difference.md). `host_differences` was empty although the present orbits differed.
 
 **Cause.** The digest omitted the orbits that were superseded an hour before the last update, which can be a year ahead.
 

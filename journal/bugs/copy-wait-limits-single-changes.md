@@ -1,6 +1,6 @@
 # The wait for a copy limited the rate of single changes
 
-**Found by** an independent model tester, as a regression of [the wait for copies](bug-change-confirmed-before-its-copy.md). A change took 137 ms,
+**Found by** an independent model tester, as a regression of [the wait for copies](change-confirmed-before-its-copy.md). A change took 137 ms,
 and a quarter of 600 single changes per second got 503.
 
 **Cause.** The launcher polled an idle host every 100 ms and a busy one every 20 ms, and a copy needs three polls. Each waiting change held one of

@@ -6,6 +6,6 @@
 counted as service, so it evicted nothing and did not adopt the floor. The missing invariant is that only a whole copy carries a minimum.
 
 **Fix.** `LinkTable::can_adopt` ignores partial copies. That fixed only one of the testers' two scenarios;
-[the other](bug-eviction-starts-an-epoch-early.md) had a second cause in the simulator.
+[the other](eviction-starts-an-epoch-early.md) had a second cause in the simulator.
 
 **Test.** `PartialCopyTest.DoesNotKeepAWholeFloorWaiting`.
