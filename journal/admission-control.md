@@ -118,3 +118,55 @@ In 300 random overloads under 300 to 1,600 satellites without interference, the 
 99.5%. It samples time, so this is not a proof. In 24 of them it **missed** the target of 80%, with 72% at worst (with interference, 1 of 12, at 70%): each tile
 reserves its own failure headroom and ignores the overlap of beams, while the linear program uses overlaps and may move every
 user after a failure.
+
+## The resulting design
+
+### Charging a minimum
+
+- A minimum is charged in whole units, at the user's loss without rain, plus the greater of `fade_margin_db` and the rain
+  loss that its terminal reports now. This also applies to admitted minimums. Rain does not affect cells.
+- A minimum must also fit beside the [bookings](../docs/bookings.md) of every future time.
+- Best-effort load never causes a minimum's refusal. `dedicated` protection also reserves a copy.
+- Rain and arriving vehicles can raise the load above the capacity. Nobody loses an admission, and the excess admits nobody
+  when it ends.
+- Where one such loss can end the user's service, the admission is marked `unprotected`. Instants
+  with one satellite or gateway count all of it, and instants with none are skipped.
+- Where no satellite is in view at some instant, a second cell protects a user. That cell keeps room for the minimums of any one failed cell.
+- An added access node counts once it serves. A cell counts until its retirement enters the horizon, or is 2 hours away. One that is moved, resized or replaced counts where it or its replacement covers at all times.
+- A cell carries its stationary users until it is full. Satellites take the rest, and keep room for the tile's
+  busiest cell. For best effort, a cell on a border is divided between regions by their subscribers, or else by their tiles.
+  A request that depends on a cell, because satellites do not suffice, can use all of its room.
+- A vehicle, or a customer that has moved, is charged to satellites in full. Where fewer than two satellites are in view at some
+  instant, it also needs room in the cells at its last reported position.
+- Released capacity returns gradually. Before a refusal, it returns at once if it is over a tenth of what nearby tiles hold.
+
+### Best effort at borders
+
+Leaders publish the loads of tiles and cells near their borders: changes every 0.4 s, and all loads every 10 s. Each replica keeps the last published loads.
+A published load is the clear-sky rate that takes as much of the tile's beams as its users do with their losses and whole units.
+
+Where N regions can share a beam, each takes at most one Nth of the room for best effort until all the others have confirmed a publication with those admissions.
+A request that fits but exceeds the share waits for that, which takes about 0.3 s. After 4 s it is refused with `best_effort_floor`: no timeout renews a share.
+A region may always have one unconfirmed admission, so N regions can exceed the room by N - 1 users.
+
+### New leaders
+
+A new leader asks the other regions for their loads, and waits for the reports of its minimums and vehicles, which state rain and recent
+moves. Until then it evaluates no new admission and no increase. After 1 s it uses the last known loads of silent users and regions.
+Transfers, renewals, repeats, releases and reductions do not wait.
+
+### Sampling of the forecast
+
+The forecast samples time, so it is no proof. It shares beams between tiles at 33 instants of the first orbit, searches every rise and set
+of the horizon for a tile with few satellites or a significant load, and leaves 0.5% of each beam free. Once half of a tile's capacity is reserved, it scans the first orbit in
+steps of 3 s and the later ones in steps of 6.4 s, unless over 64 satellites are in view. Areas take turns, and a scan delays only the requests that need it.
+After 4 s those get `commit_timeout`, and their terminals ask again.
+
+[Avoided satellites](../docs/network-model.md#interference) can decide a city's capacity. In the shipped shell, a tile at the equator can have 7 usable
+satellites instead of 11. With `phasing = 13` it keeps 10.
+
+`build/release/tests/admission_bound/admission_bound_test` overloads ten areas, from one tile to a radius of 800 km, under 1,200
+satellites at 1,000 km. The forecast admits 83 to 99% of what a [linear program](../src/bounds/minimum_bound.hpp) fits in the same ratio between tiles. Some
+[random overloads](admission-control.md#accuracy-with-interference) **miss** the target of 80%, with 70% at worst: each tile reserves its own
+failure headroom and ignores the overlap of beams, while the linear program may move every user after a failure.
+[`skylease capacity --optimum`](../docs/capacity.md) makes this comparison for any population.

@@ -34,3 +34,17 @@ The forecast refuses everyone in an overfull tile, so a test at every tile chang
 in a full harbour. The ledger therefore stores the tile of the last decision, and that tile and its neighbours are exempt. A
 convoy of 1,200 ships at 2,000 km/h lost its rank 702 to 986 s into its 1,800 s approach; none of the town's 1,271 minimums did.
 A vehicle that crosses a full area is [ranked again in every tile](floor-table.md), at the cost of one commit each time.
+
+## The resulting design
+
+### Signing
+
+A [token](entry-ranks.md#rank-and-tokens) has six `u32` values: user, sequence number, minimum rate, admission epoch, expiry epoch and
+priority. Its tag is SipHash-2-4 with 64-bit output over them, with the cluster's token key.
+
+The token key is derived from the run key. Only the credentials of controllers and access nodes contain it, so any of those can
+sign a token for any user, and a terminal host cannot. A state directory without `--host` keeps the first token key in
+`cluster/token.key` (mode 0600), so that stored tokens stay valid after `down` and `up`.
+
+A token authorizes a floor of up to its minimum rate on each access node. A release, and a share on a leased link, need none.
+A released user's token remains valid until it expires.

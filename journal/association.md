@@ -183,3 +183,40 @@ a load average of 55, once each, so only large differences mean anything.
 | Transparent huge pages | 9.4 | 2.5 | 98 |
 
 [planner-speed.md](planner-speed.md) continues from here.
+
+## The resulting design
+
+### Shares and prices
+
+On one beam the optimum gives every lease its weight times one *level* of units, clamped to the
+lease's floor and cap. `WaterLevel` maintains that level in constant time per change, including the
+load that the access node reports for other regions. The level is the inverse of the beam's price, so
+the best beam for a user has the highest product of level and bits per unit.
+
+A plan carries floors, caps and levels. A user that starts or stops on a busy beam therefore changes
+one lease, and at most one level.
+
+### A pass
+
+The leader runs a pass once per epoch, and soon after a lost link. A pass plans only queued users, one at a time, so each
+sees the prices that the previous one left. It stops after 20 ms, and its leases are feasible wherever it stops.
+Each kind of step has a queue, in this order: lost links, handovers of minimums, expiring best-effort links, reservations, first links,
+changed demand and routine reviews, idle users after a failover. A late queue [holds newcomers back](overload.md#newcomers).
+
+A user is reviewed at a random time before a lease stops being valid, which spreads the handovers of a setting satellite.
+The [lead](../src/core/timing.hpp) before a setting outlasts a failover, and a new leader first reviews the users whose satellites set. The old link keeps its units until the new link's access
+node has acknowledged its plan.
+
+### One user
+
+The planner prefers the links that a user has, by `move_hysteresis`. It compares all beams in view if a link is about
+to end, if the user starts on a full beam, or once per `dwell_epochs` while its beam is full.
+
+1. **The minimum** goes on the best beam with room for a whole floor. The score spreads minimums over access nodes, so one
+   failure hits few. Known loads are a round trip old, so the planner leaves a beam's last 2% to [claims](floor-table.md#plans).
+   With under two satellites in view, a stationary minimum that goes on a cell takes its nearest one, which the forecast charges, so the
+   others keep their room for a failure. It returns there after `dwell_epochs`, or at once if another minimum finds no room on its present cell.
+   If a minimum finds no room, the stationary minimums on its beams move to other access nodes that have room.
+2. **A standby** gives every user links on two access nodes, if `max_links` and coverage allow. That of a minimum reserves
+   failure headroom and carries its protection copy. The copy prefers a beam with idle units, where it gets a fade margin of about 8 dB, and then one with an unused `copy_share`, where it gets none.
+3. **Further demand** uses another link if that adds 20%.

@@ -56,3 +56,61 @@ backhaul binds, which is why satellite failures cost about 1,100 user-epochs. Li
 Real processes at a tenth of the size, on 8 cores of a loaded machine: 4.8 cores without limits, and 7.0 with them, of which access nodes 2.8 and 4.2, gateways 0.8 and 1.35. Both runs with limits were
 saturated and invalid (generator lag of 140 ms), and broke deadlines. A node asks 3.2 gateways on average. Renewing every second epoch showed no clear gain there (7.1 to 7.0), so measure it again on an idle machine.
 Carrying requests in the time probes would save one gateway's datagrams. Without limits, the new code has 0.07% of the samples of a simulated `demo`.
+
+## The resulting design
+
+### At an access node
+
+The *budget* of a map is the lower of the feeder rate and the sum of the node's leases, in every epoch that the map can renew.
+
+| Order | Gets the budget |
+|---|---|
+| 1 | [Floors](../docs/floors.md), by rank across all beams. A higher rank preempts with a notice, as on one beam |
+| 2 | One unit for each other link with demand, in turns if need be |
+| 3 | Shares, at one level in units for all beams |
+| 4 | Shared protection copies, from what shares leave at `copy_level_units` |
+
+A withdrawn rate stays in quarantine like a unit. A floor starts only once the leases cover the next six epochs, or all ten where a gateway is half full of floors. It gets a notice two maps before a falling budget ends it.
+Claim replies tell terminals the rate that floors leave, and its lowest ranks. Leaders get the units that a full backhaul withholds as foreign load, so they see
+its price as that of full beams, and move users off it.
+
+### Gateway leases
+
+A gateway is the only writer of its capacity. Each access node that is awake sends its gateways a `CapacityRequest` every one or two epochs, and at once for a new floor.
+The answer gives one incarnation of the node a rate for each of the next epochs. A rate that was sent never falls, so loss, reordering and replay are harmless, and no clock of the node matters.
+
+| Order | A gateway leases | Epochs ahead |
+|---|---|---|
+| 1 | First units | 10 |
+| 2 | Minimums by priority. Within one, those that it already carries, then others | 10 |
+| 3 | Standby capacity, and one unit per link | 8 |
+| 4 | Other traffic, in proportion to the weights of the nodes' users. It leaves *headroom*: the floors of the largest node, and 0.5% | 8 |
+
+- **Several gateways.** A bent pipe uses all that it sees. Another node uses its two nearest, in different zones, and asks further ones while those are full. It shifts its other traffic until their levels meet, and leaves floors where they fit.
+- **Standby capacity** at its other gateways covers a node's floors at any one zone, or with one zone at any one gateway. Best-effort traffic uses it meanwhile.
+- **Failure.** The leases at the remaining gateways carry minimums first, and the excess is dropped. After two silent epochs the node asks them for all of its demand. No controller takes part.
+- **Restart.** A restarted gateway leases no epoch that its previous incarnation can have leased: none for 1.25 to 1.5 s, which includes the errors of both clocks.
+
+[gateway_leases.pml](../specs/gateway_leases.pml) checks that the leases of an epoch fit the gateway across restarts.
+
+### Checks and measures
+
+The checker derives visibility from orbits, and compares grants with feeder rates and recorded leases, and leases with capacities. Each excess is `overcommit`.
+Bits beyond the feeder rate or the leases at working gateways are not delivered. If minimums are among them, no grant of that node works in that epoch.
+Spare capacity and the traffic bound include the limits. [report.md](../docs/report.md) has the `backhaul` figures, and [monitoring.md](../docs/monitoring.md) the metrics.
+
+### Limits of backhaul
+
+- Between nodes, a higher priority takes a full gateway's capacity after about 1 s, and only at gateways that its node uses. Equal priorities go by arrival, not by rank.
+- Traffic changes to a surviving gateway within an epoch. The time that a real router needs for that is not modelled.
+- A gateway keeps its capacity, and a satellite its payload, for as long as a state directory lasts. `apply` can add shells with other payloads, and gateways with a capacity if the cluster started with one.
+- While minimums fill over half of the gateways, standby capacity is partial. After a gateway's failure, some minimums can then be suspended for up to 1 s although others have room; see [the known failures](../docs/simulator.md#known-failures).
+- Inter-satellite links are unlimited.
+- A full backhaul leaves no rate for shared protection copies, and triples link changes. Leases cost about 2 cores for 1,200 satellites that all have users.
+
+### Results of the shipped scenarios
+
+| Run | Availability | Share of the traffic bound | Restore after a lost lease, p99.9 |
+|---|---|---|---|
+| `zanthe-backhaul` with a tenth of the users and capacity, `simulate --seed 3` | 99.9890% in each direction, with one `displaced_minimum` after the loss of the zone | 88.9% | 237 ms; at most 437 ms |
+| `bent-pipe`, `run` on 3 cores | 100% | 85.6% | 0 ms |

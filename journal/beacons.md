@@ -46,3 +46,10 @@ after a report timeout:
   users. It now restores when any of its nodes is suspected.
 - The slowest best-effort restores were apparently of users whose demand had just ended: 277 of 4,585, the share that
   300 ms of 5 s bursts predicts. Users with recent demand are now reviewed before the idle ones.
+
+## The resulting design
+
+### Sending a beacon
+
+An access node with at least `beacon_link_count` links also sends a `Beacon` between two maps. A missing one ends no link, but active
+terminals claim elsewhere in time for the next epoch.

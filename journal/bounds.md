@@ -65,3 +65,30 @@ the benchmark uses the one with the lowest p99 rather than the lowest timeout.
 | etcd, 500 ms | 100 | 1,062 | 2,168 |
 | etcd, 650 ms, heartbeat 50 ms | 100 | 1,181 | 3,333 |
 | Skylease, 5,000 users | 100 | 661 | 819 |
+
+## The resulting design
+
+### Bounds in a report
+
+**Traffic.** One epoch is drawn from each sixth of the measured time. For each, a linear program
+maximizes the total rate over all offered demand, that of refused users included, on every usable
+access node at the modulations of the planned SINR after the true rain. Units are divisible, and minimums, link limits and
+control delay are ignored, so no scheduler can deliver more. It includes feeder links and working gateways. If it is too large for that, the bound is the lower of those of the beams and of the backhaul.
+
+Large programs are bounded through their dual. Above about 15 million pairs of an active user and a beam, only two epochs are
+sampled, and the bound can be 6% too high in an overloaded area.
+
+**Link changes.** A user that needs two links, or one if `max_links` is 1, [adds the fewest](../src/bounds/forced_link_changes.hpp) by keeping each until
+it is out of view. The figure samples 256 users over one hour in steps of 5 s, with cells and without faults or fades. All links of a run start
+new, so compare it with runs of 20 minutes or more.
+
+### Method of the failover benchmark
+
+Both systems have five members on real processes, pre-vote, and a uniform one-way delay of 20 to 80 ms.
+
+| System | From the kill until | Delay |
+|---|---|---|
+| Skylease | An access node accepts a plan of the new term (`failover_ms`). This includes fencing and resynchronizing that node | Per datagram, between replicas and to access nodes |
+| etcd | A write commits in a new term. A client without delay sends one every 5 ms | Per TCP chunk and in order, through a loopback proxy before each member |
+
+etcd is skipped unless you install Debian's `etcd-server`, which also starts an unneeded system service.

@@ -31,3 +31,30 @@ time (98 before). The test has no access nodes, which give a restarted cluster t
 
 60 runs of `simulate` with a slow relay at the start did not reproduce the hang, so it is not proven that the observed
 one had this cause.
+
+## The resulting design
+
+### Clocks
+
+[`EpochClock`](../src/protocol/epoch_clock.hpp) derives cluster time from round trips: access nodes ask gateways, which ask each other.
+
+A node announces, plans or signs tokens only while its clock is *confirmed*: a majority of the confirmed clocks that answer
+bounds its error by 250 ms. No timeout confirms a clock, so wrong wall clocks do not change cluster time.
+
+| Case | Source of the time |
+|---|---|
+| First start | The majority of the wall clocks |
+| Restart | Clocks that kept running |
+| Restart of all nodes | Terminal hosts, through an access node. No region has a leader until one of each runs |
+
+A clock stays confirmed if it loses its sources, or if one peer disagrees. If a majority contradicts it, an access node
+falls silent, a leader ends its term, and `status` lists the node. A confirmed clock slews at 5%, and steps if an error above
+250 ms lasts 3 s. After a step, an access node waits until every epoch that it announced has passed, and repeats its *start-up silence*.
+That outlasts every grant of an earlier incarnation: 415 ms by default, plus as much as the node's clock can lag.
+
+An access node that has restarted or corrected its clock also samples its terminal hosts every 5 s. It reports any difference that
+the round trips prove, and all clocks then slew toward the hosts' time together. Above 250 ms, the node is silent meanwhile.
+
+- An error below both the one-way delay and 16 ms is not corrected.
+- A start converges only once round trips take less than 250 ms.
+- A sleeping node takes no samples, so it notices drift only after its first map.

@@ -121,3 +121,57 @@ SKYLEASE_RAFT_SEED_COUNT=20000 build/release/tests/raft/raft_test \
 
 In a group of three at 8,000 entries/s and 1% loss, a member with an empty disk installs a 20 MB
 snapshot and is voting 1.55 s after its start.
+
+## The resulting design
+
+### Restarts and quorums
+
+Only an explicit first start or a [split](growth.md#steps-of-a-split) creates a group. At a first start, member 0 leads term 1 at once. After any other
+start a member draws a new *incarnation* and is *not voting*, because it cannot tell whether its disk
+is old. A quorum, for an election or a commit, is one of two sets:
+
+| Quorum | Condition |
+|---|---|
+| A majority of the group, all voting | In an election, the candidate is voting too |
+| All members, voting or not | Every incarnation was known before the request was made, and fewer than a majority found their log missing or corrupt |
+
+The second quorum recovers a group in which a majority has restarted: every member votes, so the winner has the most
+up-to-date log. A restarted member becomes voting once its *barrier*, the first entry that the leader appended after seeing its
+incarnation, is committed and synced on its own disk. It does not vote in that term.
+
+`skylease status` says what a group without a leader waits for, and [operations.md](../docs/operations.md) has the remedies.
+
+A forced [recovery](../docs/operations.md#recover) can lose committed entries, and continues in a term that no earlier entry has. A follower therefore acknowledges
+no entry as synced until its last committed one matches the leader's log. If the two contradict each other, it discards its log and catches up.
+
+### Replacing a member
+
+A group has a fixed number of *slots*, and quorums count slots. The last membership in a replica's log is in force.
+A new replica first catches up like a restarted one. The leader then commits a *joint* membership, in which the slot counts only
+if both of its members do, and then one without the old member. One slot is joint at a time, so one failure at any step leaves a
+quorum. The old member may be dead. If a restored log still has a member that the layout has removed, the successor takes its slot in the
+election, which then needs all members.
+
+### Elections
+
+Elections use pre-vote and check-quorum. Members campaign in slot order, the previous leader last. Each slot has its own terms, so candidates never
+share one. A leader plans from its election, and accepts proposals once it has applied an entry of its own term.
+A drained member campaigns 300 ms later, and a drained leader resigns only to an undrained member that reaches a gateway.
+[limits.hpp](../src/raft/limits.hpp) has the timeouts.
+
+### Partial cuts
+
+After a cut between two members, the only one that reaches a majority can have an older log than its voters, so that
+nobody would win. A replica without a leader therefore sends each message a second time, through the other members in
+turn.
+
+### Entries and snapshots
+
+Messages are the versioned datagrams of [raft.proto](../src/raft/raft.proto), with selective retransmission. A member takes
+a snapshot when its log exceeds both the last snapshot's size and `snapshot_threshold_kib`; one of over 4 MiB must also halve the file. A slow or full disk delays only that
+member's vote and acknowledgement, so a leader commits on its followers' disks.
+
+### Damaged logs
+
+A starting member keeps the records before the first invalid one and fetches the rest from the leader. Damage to the last appended record
+looks like a torn write, and is tolerated as an old disk is. That includes a zeroed sector with its header, unless a later header follows. After other damage, or without a file, its log counts as lost until it has caught up.

@@ -67,3 +67,26 @@ stays. A starved host cannot send its requests, so answers are owed only while h
 from 3 s after the shortage, waives nothing. The waivers are in the search alone: `check` reports everything.
 
 Charged work alone excuses nothing. Only a `slow_cpu` fault enables `cpu_late_map` in a simulation.
+
+## The resulting design
+
+### CPU time
+
+With `--charge-work`, or with any [`slow_cpu` fault](../docs/faults.md#actions), computation takes virtual time. Each role counts units of work, such as datagrams, planned users
+and satellite passes, and [work.cpp](../src/core/work.cpp) has their costs. A node's clock advances within a call, so a loop ends at its deadline as in `run`.
+
+| Part | Behaviour |
+|---|---|
+| Threads | The event loop and each task lane have their own core. Nodes never compete for one |
+| Datagrams | They leave when the call ends or flushes them, so a kill before that loses them. Input queues have no bound |
+| Backlog | As in `run`, controllers handle their peers before access nodes, and input defers a due timer by 4 to 100 ms |
+| Accuracy | In the runs to which the costs were fitted, controllers, access nodes and terminal hosts get 63 to 89% of their real CPU time, and gateways 33 to 41% |
+
+### Starved runs
+
+A [CPU shortage](../docs/cpu-shortage.md) can break time limits. `simulate` reports every violation, but the search fails a run with `slow_cpu` faults only for these:
+
+| Period | Counters |
+|---|---|
+| The whole run | `double_grant`, `stale_term`, `version_regression`, `link_limit`, `overcommit` and `lost_admission`. Also `unanswered_request`, unless a terminal host is starved, and `unserved_minimum`, `displaced_minimum` and `slow_restore` if only controllers are. A starved access node or gateway counts as paused |
+| From 3 s after the last shortage | All, as in any other run |

@@ -114,3 +114,18 @@ The last two would also lengthen the prefixes of all rural regions, in a run tha
 A leader had a session with every satellite in view. It now has those of its prefixes and 12 more per tile. With 450,000 rural users in two regions, the pairs of a region and a node that accepted a message
 fell from 1,455 to 684 at the start, and from 1,476 to 968 later, advance fences included. CPU time fell by only 2%, since idle sessions renew every 7.6 s. The aim is fewer repeated fences under overload, which was not measured.
 After a failover the leader still contacts all satellites for 3.2 s, because any of them can have leases.
+
+## The resulting design
+
+### Tile views
+
+A *view* lists the beams that cover a tile in the next seconds, after [interference penalties](../docs/network-model.md), and is replaced every 3 s.
+A candidate or leader computes each view at least 1.4 s ahead, on a thread of its own, and keeps the views when its term ends. It opens sessions as
+views arrive.
+
+With over 72 satellites near a tile, its view is *partial*: it has the first 16 or more satellites in the region's [order of preference](../src/scheduler/satellite_sampler.hpp), and those on which
+the tile's users have links. Its cost is then linear in the satellites in view. It also [predicts](../src/topology/avoidance_estimator.hpp) when the tile will avoid each of them, up to 256 s
+ahead, so that new links last longer. The leader has sessions with those satellites, the next 12, and any that contacts it. It opens the others only after a failover, or if a search finds no room.
+
+A pass computes a missing view or satellite itself, and then checks its deadline. Only in the first second of a term do users with working leases wait for the other thread. The
+metric `missed_views_total` counts the views; it keeps rising if a region has more tiles than one thread can compute.

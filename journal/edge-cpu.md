@@ -55,3 +55,14 @@ limit of 20 ms, and both with the machine saturated by other jobs.
 
 Running access nodes at nice 5 failed too, and was not kept: the p99.9 lag was 44.1 ms, and late maps
 rose from 15,000 to 50,000. The three roles used 9.45 cores in that run, at load averages up to 134.
+
+## The resulting design
+
+### Wake-ups
+
+A wake-up finds cold caches, and costs more than most messages. Senders therefore mark as *deferrable* the messages that need no reply
+before the next maps: time responses, routine acknowledgements of maps, receipts of routine reports, and short plans without a tentative lease. The kernel steers
+those to a second socket on the node's port, which the node reads whenever it wakes. It handles each with its clock at the message's
+arrival time, so it decides as it would have then. Claims, uplinks, answers, fences and requests for a lost map wake it at once.
+
+A node whose next timer is over an epoch away, or whose kernel lacks `SO_ATTACH_REUSEPORT_CBPF`, wakes for every message.

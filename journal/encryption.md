@@ -32,3 +32,35 @@ An expanded key takes 4 KiB, so `Cipher` keeps only the last one. `socket_benchm
 | **A counter from a random 96-bit start in each process** | Two processes that send n datagrams each overlap with probability 2n / 2^96. It costs 12 bytes |
 
 A rotation needs nothing new, since the counter is independent of the key. The launchers' datagrams have a clear first byte, because one ciphertext in 256 would look like a bundle.
+
+## The resulting design
+
+### Checks on receipt
+
+The checks run in this order. A datagram that fails one is counted, and never reaches the node.
+
+| Counter | Rejects |
+|---|---|
+| `transport_malformed_total` | A wrong length, version or role |
+| `transport_forged_total` | A path that does not lead through this node, a sender without a pair key, or a wrong tag |
+| `transport_out_of_window_total` | An arrival time over 5 s ahead, or before the restart of this node |
+| `transport_replayed_total` | A sequence number already seen from this sender |
+| `transport_rate_limited_total` | More than 100,000 datagrams per second from one sender, after a burst of 50,000 |
+| `transport_queue_drops_total` | More than 65,536 waiting messages, or 32,768 from one source. A controller has a second such queue for controllers and gateways, and serves it first |
+
+The replay filter accepts a delayed datagram of any age once. A restarted node has an empty filter, so it rejects arrival
+times before its restart, which assumes that the machine's clock was not set back. The promises do not depend on the filter:
+the `replay` fault bypasses it.
+
+### Between launchers
+
+A [bundle](../docs/scaling.md#bundles) is the byte `0xb1` followed by entries of a `u32` IPv4 address, a `u16` port, a `u16` size and
+one datagram. Bundles are not encrypted or authenticated; the datagrams in them are. A launcher forwards bundles from the network only
+to itself and its own nodes, and those from its loopback interface only to the hosts of the run. The launchers' own
+datagrams are the byte `0xc1`, an encrypted message, the nonce and the tag.
+
+The launchers of `up` call each other over TCP, on the same port, for commands that cover the cluster. A request cannot be replayed, and is sent only once both
+ends have shown a common key. Whoever has the key file can thus operate every machine, and read its backup.
+
+The frames of `--collect` are encrypted with a key chain derived from the run key. Keys and
+data directories are not sent. A peer without the key can occupy the 16 connections and so delay the transfer.

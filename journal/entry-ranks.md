@@ -57,3 +57,27 @@ One run each with a horizon of 24 hours, in ms; a tile that was read before take
 ## What is lost
 
 A mover is no longer told `no_capacity` while it is still served; it learns of a shortage by its suspension. A read ignores failed nodes.
+
+## The resulting design
+
+### Rank and tokens
+
+A minimum's *rank* is its higher priority, then the earlier *rank epoch*, then the lower user number. The rank epoch is the later of two:
+
+| Epoch | Set by | When |
+|---|---|---|
+| Admission epoch | The leader, in the ledger and the token | At the first decision and at each higher minimum. Failovers, transfers and repeated requests keep it |
+| Entry epoch | The terminal, in each claim | When it enters another tile or a cell, or a customer leaves a cell. A vehicle sets it 2 s ahead of a tile's edge |
+
+Both only rise, except within a [booking](../docs/bookings.md#rules). A move is never refused, but the user ranks below all who were there before it, and so displaces none of them, even without a leader.
+A customer that stays within 100 m of its last entry makes no further one, so a position that jitters across an edge costs its rank once.
+
+A leader's `admitted` answer has a [token](admission-tokens.md#signing), which proves the admission to access nodes
+for 30 minutes. A terminal renews it after 7 to 14 minutes, so that over 15 remain when the controllers fail.
+
+### Protection
+
+The API computes the reason `unprotected` whenever it reads a minimum, from its position, the network and the time, by the
+[rule of admission control](admission-control.md#charging-a-minimum). It therefore follows moves and `apply` at once, also with `require_protection`, and ignores failed nodes.
+The first read in each 15 minutes takes about 0.1 s, and the first in a new area 0.5 to 2 ms.
+Acknowledgements and the history keep the reason of the decision, which is also `unprotected` if the second access node was down then.

@@ -72,3 +72,92 @@ The final search found `lost_admission` in 7 of 600 seeds with several faults. A
 asked again without a leader, and got `commit_timeout`. The missing invariant: a terminal that may have been acknowledged takes only
 committed answers. Discarding such timeouts made 29 seeds fail the checker; the terminal now does not mark its request as overdue.
 All 7 then have no `lost_admission`, and one still has `displaced_minimum`. Those requests wait for a commit again, also on slow disks.
+
+## The resulting design
+
+### Rank
+
+Floors are ordered by kind, then by the user's [rank](entry-ranks.md#rank-and-tokens).
+
+| Kind, highest first | Floor |
+|---|---|
+| First unit | One unit for a user that lost a link and got no best-effort unit |
+| Confirmed | Claimed with a token |
+| Offered | Planned and not claimed yet, or its host is silent: for 1.2 s, or 0.5 s while a minimum waits |
+| Copy | A dedicated protection copy |
+
+A customer is stationary until it moves after its request. Its moves are not predicted.
+
+### Plans
+
+| A plan | Result |
+|---|---|
+| Adds a floor | It is *offered* if it fits free units for which no minimum waits. The terminal sees it in the map and claims it |
+| Changes a confirmed floor | The map shows a *proposal*. The terminal claims it if it works |
+| Removes a floor, or its lease expires | The floor stays as a claim until the terminal releases it |
+
+A late or lost plan can therefore waste units, but cannot cost a minimum an epoch.
+
+A link that differs from its lease has the origin `restore`. The access node reports it every 2 epochs, and the leader
+adopts it unchanged. The leader moves it again only when it sees room for a whole floor.
+
+### Claims
+
+A claim states all that a terminal wants on one link. The result is `granted`, `full` or `unauthorized`, within a radio
+round trip. A terminal decides again from its maps, which also corrects lost and replayed messages. It repeats only a new rank, which no map shows.
+
+A terminal *searches* when its floors do not work for the next 6 epochs, or their node is suspected. It takes the first
+of these that succeeds. A host runs its searches in order of rank, in at most half of its time. It skips a waiter if a higher rank with
+the same tile, terms and cells, and no higher loss, has just failed. In a backlog, minimums get half of the reviews.
+
+| Step | Claims |
+|---|---|
+| 1 | A whole floor on a held link, at once |
+| 2 | Free units on any visible beam, whole or in up to `max_links` parts. The host asks those nodes for their free units and lowest ranks every 20 ms |
+| 3 | The units of lower ranks. A mere suspicion stops before this step |
+| 4 | If the minimum is already unserved: the same on beams that work for only one more epoch |
+| 5 | It records `suspended` and releases its parts. Freed units therefore go to the first waiter that they serve in full |
+
+Copies, best-effort units and floors that it has just released can come to carry the minimum, at the start of a fade or after a notice.
+The terminal then *retains* them, also if it only suspects its floor's node: a claim for units that the link has in the last map is `held` at once. If its rank falls, it claims
+its floors again. A restarted host claims nothing until maps have shown its floors.
+
+It releases a working floor only if confirmed floors elsewhere are certain to carry the minimum in the next map: they are on uncontended beams, or [guaranteed](#contended-beams).
+During a change of the minimum, the lower rate counts as working. Floors that leave it unserved go as soon as their successor is granted. It evicts no link that the minimum depends on. A floor that was claimed on a
+suspicion stays for 1 s, or on a contended beam for 0.3 s after a failed node has returned. The host also releases the floors of terminals without a signal, as a real access node would on
+decoding nothing.
+
+Best-effort users claim a *share* without a floor when their planned grant fails, their leader does not answer, or new demand has no plan after 0.4 s. After
+a lost link or a [short interruption](restore-mechanisms.md#gateway-paths), a user that has no unit after 280 ms claims a first unit, which may preempt after 380 ms. It never replaces or evicts a working floor. An idle user's
+unit ends by itself after 6 epochs, so it costs no release and no plan. A planned link replaces an equal claimed one.
+
+A released or refused terminal whose links remain after 2 s *revokes* their leases, because the leader may not reach the node.
+A revoked lease gives no units for 1 s, and the terminal repeats the revocation until the link is gone. In the same way, a terminal
+revokes a modulation one epoch before its channel stops supporting it. It also releases what it no longer needs on a node without a gateway.
+
+### Contended beams
+
+A beam is *contended* while floors leave under 1% of it, or a suspended minimum could use it within 6 epochs, and for 2 s afterwards. All its grants then last one epoch, so
+any unit can change user in the next map. A lost or late map costs its minimums an epoch. On a lossy radio each map is therefore sent twice. The node starts its
+placement 45 ms before the epoch, and earlier for over 4,000 changes, and a host applies waiting maps before any review or search.
+
+- A preemption waits until no earlier grant is outstanding. Its victims get a notice when the claim arrives, and usually
+  move without a gap. The first victim keeps the remainder of the beam. A notice that no longer holds is cancelled.
+- A terminal that moves to a contended beam changes all of its floors for the same epoch: the first in which the old ones
+  would fail. It then never holds its minimum twice while others wait. Such a *replacement* has the result `guaranteed`: no
+  later claim takes its units in the next map, so the terminal can release the old floors at once. After a notice, any beam with enough units outside quarantine guarantees it.
+  A terminal with a surplus asks for the same guarantee for the floors that it keeps.
+- A host offers the units that a terminal gives up to its waiters at once, so that the same map can reassign them.
+- A floor whose modulation is over two steps below its channel, as after rain, shrinks to a margin of one step.
+- A minimum leaves a contended beam if its best-effort units on another beam can carry it.
+- A floor takes any number of unit ranges, so fragmentation moves nobody.
+
+### Limits of floors
+
+- A host is trusted for its own users. A released user's token stays valid until it expires, and names no tile.
+- An access node that no leader has [fenced](leases-and-fencing.md#sessions-and-fencing) since its start grants claims only 800 ms after the first query.
+- Terminals pack a shortage greedily, and the leader moves only minimums that fit whole on another access node. Users near the lowest served rank hold several
+  parts and change links often.
+- When rain hits tens of thousands of one host's minimums at once, the host needs most of a second to search for all of them. Some
+  then lose units without a notice, or wait beside spare units for too long.
+- [simulator.md](../docs/simulator.md#known-failures) lists the violations that remain.

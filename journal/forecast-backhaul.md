@@ -36,3 +36,14 @@ No linear program was compared with the result. `tests/forecast/backhaul_test.cp
 
 At the instant with the least room, the forecast tests the beams alone, then with feeders, and otherwise names the gateway with the least room. The registry both finds the verdict and commits the customer's decision, so it
 keeps the bottleneck in memory in between. Carrying it through ledgers and answers would have changed two stored formats and the terminals' protocol, and would only add generated users and a change of leader during the request.
+
+## The resulting design
+
+### Backhaul
+
+These rules apply only to a network that states [backhaul](../docs/backhaul.md) keys. With fewer than two gateways, all its minimums are `unprotected`.
+
+- A minimum is charged its rate in whole units. Minimums take at most 90% of a feeder or gateway; handovers and first units need the rest.
+- All minimums together must fit in all gateways but the largest, and with their dedicated copies in all of them.
+- A bent pipe carries only what the gateways in its view carry. Each tile reserves there for its worst single failure.
+- Best-effort floors are tested against the same limits, but each region counts only the users that it knows.

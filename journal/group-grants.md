@@ -84,3 +84,12 @@ The queues of the terminal host were suspected of a generator lag of 21 to 53 ms
 | `double-grant`, 50 s; 9204 | 13.9; 16.1 ms | 21.4; 23.8 | 0; 0 |
 
 In `double-grant`, 10% of the long gaps is the host's own CPU time and 58% the run queue. Its lag follows the load of the machine, so only less work in all roles lowers it.
+
+## The resulting design
+
+### Turns
+
+After many nodes fail together, a host lists its idle users by beam in a `GroupRequest`. Each listed standby gets two *turns*, 4 epochs apart: one unit
+at CQI 1 for one epoch. One row of the map names up to 128 users and a first unit; the user at index i has that unit plus i. Turns take units that
+the map leaves free, and shares yield at most half of those outside floors. A turn changes no link, and is an ordinary grant with the origin `restore` in the history.
+A node with a feeder or gateway limit gives no turns, so its idle users claim 300 ms later.

@@ -27,3 +27,14 @@ An access node wrote each `plans` row before the reply that it describes, so tha
 
 With `up` on a 60 MiB tmpfs that was filled for 12 s, all minimums were served at the end of that time, although the gateways
 had restarted and a leader had died. `check` then passed one window before the gap and one after it.
+
+## The resulting design
+
+### Slow and full disks
+
+A node writes its history and its log on a second thread, so a stalled disk delays it only once 64 MiB are waiting. After a
+write error it discards the rest of that record file and keeps serving. `run` then ends with that error; `up` continues
+with the next segment.
+
+A killed access node can lose its last second of `plans` rows, if they only accepted a region's highest term again. Any
+other reply waits up to 2 ms for its row to reach the kernel.

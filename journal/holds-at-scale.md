@@ -58,3 +58,16 @@ in a lasting overload, in which 43 million repeats had added load. None of the t
 | **A follower of the registry forwards copies of datagrams** | Built. It serves the calls of both sides. A region starts it only after 1 s in which some replicas reject its probes and others are silent, so an election or a dead registry adds nothing |
 
 API agents and terminal hosts take no detour. `check` still excuses `commit_timeout` during such a cut.
+
+## The resulting design
+
+### Speed of holds
+
+[`hold_benchmark`](../docs/benchmarks.md#forecast) sends the 1,365,100 minimums of `zanthe-10x-hotspots.toml` within 10 s. The leader had 4 cores of a loaded AMD EPYC.
+A terminal whose verdict is [overdue](overdue-requests.md#overdue-requests) gets `commit_timeout`, and later its answer.
+
+| Requests | Verdict: median; longest |
+|---|---|
+| In the first 4 s, while tiles are surveyed | 0.5 to 1.5 s; 2.9 s |
+| Later | 0.35 s; 0.9 s |
+| After the leader is killed at 8 s, without the longer timeouts | 2.5 to 4.9 s; 6.8 s |

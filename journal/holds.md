@@ -73,3 +73,40 @@ Eight other cases admit the same counts with both.
 A region now keeps the highest sequence number that it has redirected, in the ledger's unused value, and decides none up to it. A terminal or the registry follows a redirect under a new number.
 With both rules the model needs no audit, as generated users have none: 2,041,424 states with three regions and five generations.
 The model exempts admitted customers from that, but it has no `recover`: an admitted customer whose two ledgers both redirect then cycled for ever. Its second redirect starts a generation.
+
+## The resulting design
+
+### Without the registry
+
+A new or higher minimum needs the quorums of both its region and the registry, and a path between their leaders. Until then it gets
+[`commit_timeout`](overdue-requests.md#overdue-requests). After 1 s without an answer, a region's leader also sends through a follower of the registry, and the registry's leader answers on that path. `check` excuses that only for a cut between the leaders that the history records. Nothing else in a region waits: grants, failovers, transfers, tokens, reductions, releases and best effort go on.
+
+### Sessions
+
+Each region's leader has one *session* with the registry's leader, whose [calls](../src/protocol/charge_calls.proto) take effect in order and carry up to 1,000 rows of each kind.
+Any failed call, and so any failover on either side, ends the session. A verdict counts only in the session of its request.
+
+| Step of a new session | Reason |
+|---|---|
+| The registry ends the region's sessions of lower terms and numbers | A late call cannot replace a newer charge |
+| The region's quorum confirms its leader, which has applied all earlier terms | A deposed leader cannot state an old ledger |
+| The region states all of its minimums and the holds in use. Its other charges then end | This ends the holds of earlier leaders, and repairs any difference |
+
+From 4 to 14 million generated users, the timeouts of sessions and of the registry's elections grow by up to 1 s, and the launcher raises the replicas' CPU priority if it may.
+Requests do not wait for the last step. A new leader of the registry builds its forecast from the committed charges, on a thread of its own.
+
+### Charges in a transfer
+
+A user in transfer has a charge in both regions, and the forecast counts the later one. When the old region has committed `transferred`, its charge becomes a *departure*.
+That stays until the destination, asked by the registry and confirmed by its quorum afterwards, has stated its own charge of the user.
+
+### After `recover`, `restore` or an upgrade
+
+The registry's log can then lack charges. Until a region has stated its ledger, no minimum is admitted in a tile that can share a beam or cell with that region.
+The registry's metric `unread_ledgers` counts such regions, and `charged_minimum_bps` is the sum of the charges. `booked_minimum_bps` is that of the [bookings](../docs/bookings.md) that have not ended.
+A region that was recovered states its ledger in its next session, like any other. It can have regained minimums whose capacity was sold again.
+
+### Verification of holds
+
+[holds.pml](../specs/holds.pml) is a [Spin model](../docs/replication.md#verification) of the sessions. The [registry's search](registry-customers.md#the-search-of-the-registry) checks throughout that every admitted minimum is charged,
+and after healing that the charges and the forecast equal the ledgers.

@@ -108,3 +108,13 @@ user-minute, and "Forced" is those that orbits force.
 The untuned places are 31° S, 105° E for the ships, and 6° S, 23° E for `monsoon`, with its rain at 4° S, 21° E. The last three rows
 are from [`scheduler_benchmark`](../docs/benchmarks.md#scheduler) with `--seed 31 --seconds 120`, or 30 s for `zanthe-peak`, on one core of a
 busy 32-core VM. A cluster divides `zanthe-peak` among about ten leaders.
+
+## The resulting design
+
+### Joint planning
+
+Where idle units do not satisfy a best-effort user, the default policy prices each beam by what its other users would lose, counting
+their other links. It splits the user's traffic so that all of its beams have the same marginal cost. It then adds or replaces the
+link with the greatest gain in the sum of log rates, if that exceeds the cost of a link: by default 31% of the user's rate.
+A user with three links releases one first, so its terminal evicts none.
+A user with up to 3% of a beam hardly moves prices, so it is planned jointly only if present prices promise a gain. Other reviews only renew its lease.

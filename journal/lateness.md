@@ -59,3 +59,13 @@ recoveries in 2 s in any case. After a pause of the whole network, most idle use
 
 With 1% radio loss, 120,000 simulated users lost 1,565 links to map timeouts in 25 s at `baseline`.
 They lose none now that a host asks for a missing map after 14 ms.
+
+## The resulting design
+
+### Lateness and congestion
+
+Lateness [must not cause work](../docs/cpu-shortage.md) that makes a host later, so timeouts exclude the host's own stalls. Links normally drop
+after 240 ms without maps. They are kept for 1.2 s if the node is often late, or if the host is *congested*: it was far behind, or many nodes
+were overdue together. Grants expire in either case. Users with units on a silent node recover at once, and the recoveries of idle users
+are [paced](timeout-chains.md#deadlines). Beyond the first 512, they use [group grants](group-grants.md#turns), and claim only if they have no
+running link or no turn has worked. If no map has granted the turn, the linked beam is full, so the claim goes to a random visible beam with a quarter of its units free.

@@ -55,3 +55,63 @@ link of the node drops.
 | A change of lease type forgets the longer renewal that was announced | The scripted test and both randomised tests |
 | No start-up silence | All five restart tests, which require the silence. The randomised test passes, so it does not cover this rule |
 | No eviction for a fragmented floor | The scripted test only |
+
+## The resulting design
+
+### Sessions and fencing
+
+An access node keeps, per region and in memory only, the highest term that it accepted and at most one open session.
+
+| Message | Condition | Result |
+|---|---|---|
+| `Fence`, `SessionSegment`, a leader's `Downlink` | the term is below the highest | `STALE_TERM` |
+| `Fence` | no term accepted yet, and `confirmed_incarnation` is not this incarnation | `WRONG_INCARNATION` |
+| `Fence` | (term, session) is above every earlier one | accepted |
+| `SessionSegment` | another incarnation | `WRONG_INCARNATION` |
+| `Fence`, `SessionSegment` | any other session | `STALE_SESSION` |
+| `Plan` | a bad row, a user named twice, or a digest that differs | `MALFORMED`, `DIGEST_MISMATCH`; the session closes |
+
+After `WRONG_INCARNATION` the leader has its quorum confirm its term, then fences again. An accepted fence keeps all
+leases and sends them to the leader, which adopts them and plans only differences. Failover and resynchronisation are
+therefore the same exchange, and move no user. An access node that does not serve acknowledges no plan, so no leader moves
+users to it.
+
+A candidate sends *provisional* fences, so that it has the leases when it wins. The access node accepts that term only with a
+segment or an ordinary fence, which only a leader sends. A provisional fence must be above every session ever opened, so a replayed one closes none.
+
+An access node without a term asks the leader for one at a terminal's first query, and grants no claim for 800 ms. After that it
+grants claims under term 0 until it is fenced. Such a grant has the origin `restore`, and rests on the token alone.
+
+To save that wait, a leader sends an `advance_fence` to each access node that can cover its users within 15 minutes,
+or within 250 km of them. It needs the same confirmation, and opens no session.
+
+### Finding the leader
+
+An access node without contact to its leader sends `Hello` to all replicas, through each gateway path in turn. If only a follower
+reaches the node, or the leader reaches no gateway, the leader transfers its leadership. That interrupts all plans, so each
+responsive node lengthens the wait for it.
+
+### Leases
+
+A lease gives a link a beam, a modulation, a floor and a cap; a plan also gives each beam a [level](placement.md#shares).
+Every accepted plan renews all of the region's leases for `lease_epochs`. When they expire, the session closes and the links
+continue as claims. The access node tells each leader what the other regions use.
+
+| Lease | Meaning |
+|---|---|
+| Cap 0 | A *standby*: a link without traffic |
+| `tentative` | Reserves for an uncommitted admission, and is never announced. It is reported in `unmet_users` unless all floors fit beside the largest sum of `reserve_units` that protects any one other node |
+| `protection`, with a floor | A dedicated copy of a minimum |
+| `protection`, without a floor | A shared copy of `reserve_units`, whose weight holds its [options](../src/radio/shared_copy.hpp). With a higher cap, it is best effort |
+
+During a transfer two regions can lease one link, and the lease that matches the held floor is in force.
+
+### Grant maps
+
+An access node sends each terminal host that has links a map 30 to 45 ms before every epoch: the links that changed, and
+a renewal of the others. A link's version is the epoch of the map that last named it.
+
+The host applies maps in order, and asks for a missing one. A map that arrives after its epoch began gives no right to
+that epoch. When two maps in a row are missing, or one says `no_gateway`, the links count as dropped until the next usable
+map, unless the host [expects lateness](lateness.md#lateness-and-congestion). A new session ends all links of the previous
+one, and is accepted only if it starts above every epoch applied from that node, in any incarnation.

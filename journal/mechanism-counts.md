@@ -62,3 +62,27 @@ count_names beacon_link_count first_search_probe_count max_duplicated_user_count
 pattern='constexpr ((Duration|Epoch|Time) \w+|\S+ \w+_epochs)( =|\{)'
 for paths in src "$roles" src/core/timing.hpp; do git grep -E "$pattern" "$commit" -- $paths | wc -l; done
 ```
+
+## The resulting design
+
+### Mechanisms
+
+| Mechanism | Job |
+|---|---|
+| [Reservation](ledger.md#a-request) | Places a floor and its failure headroom before the admission commits |
+| [Planned handover](association.md#a-pass) | Keeps the old link until the new one is acknowledged |
+| [Protection copy](leases-and-fencing.md#leases) | Carries a minimum on its standby, so a failure costs no gap |
+| [Beacon](beacons.md#sending-a-beacon) | Reveals a busy node's failure between two maps |
+| [Gateway alert](restore-mechanisms.md#gateway-paths) | Reveals a cut before the node stops renewing |
+| [Standby capacity](backhaul.md#gateway-leases) | Carries a node's minimums when a gateway with a limit fails |
+| [Paced recovery](lateness.md#lateness-and-congestion) | Spreads the recoveries of idle users |
+| [Split](floor-table.md#claims) | Carries a minimum in parts |
+| [Floor table](floor-table.md#rank) | Preempts by rank, with a notice |
+| [Claim](floor-table.md#claims) | Gets units with a token, or ends in a suspension |
+| [Retention](floor-table.md#claims) | Keeps any units that have come to carry a minimum |
+| [Offer and adoption](floor-table.md#plans) | Makes plans and claimed floors agree |
+| [First unit](floor-table.md#claims) | Serves a user that lost a link, even on a full beam |
+| [One-epoch grants](floor-table.md#contended-beams) | Remove the quarantine from contended beams |
+| [Demotion](floor-table.md#rank) | Frees the floors of a silent host |
+| [Advance fence](leases-and-fencing.md#sessions-and-fencing) | Lets a rising satellite grant claims without a leader |
+| [Entry epoch](entry-ranks.md#rank-and-tokens) | Keeps an arriving vehicle from displacing residents |

@@ -119,3 +119,17 @@ outdate nearby quotas, but the count stayed 256. The cause was that published be
 | `clinics` | 94,953; 93,510 | 126; 68 |
 
 The two differences above 1% were not traced. The earlier program varies by 5% between the seeds of `atlantic-ships`.
+
+## The resulting design
+
+### Speed of the forecast
+
+The forecast of minimums uses up to 8 threads, and its results do not depend on their number. [`forecast_benchmark`](../docs/benchmarks.md#forecast) submits all minimums within 10 s, here on
+4 cores of a loaded AMD EPYC. A full area gets 4,000 requests for 2 Mbit/s under `zanthe.toml`, and 25,000 under `zanthe-10x.toml`.
+
+| Scenario | Full areas | First answer: median; longest | First answers that are `commit_timeout` | Admitted in the areas, of one forecast per area | First verdict of a new leader |
+|---|---|---|---|---|---|
+| `zanthe.toml` | 0 | Under 1 ms; 0.5 s | 0 | | 0.1 s |
+| `zanthe.toml` | 40 | 4.0 s in the areas; 4.1 s | 40% | 100.5% | 0.3 s |
+| `zanthe-10x.toml` | 0 | 0.5 s; 4.4 s | 0.8% | | 0.9 s |
+| `zanthe-10x.toml` | 40 | 3.2 s in the areas; 4.7 s | 3% | 100.5% | 1.1 s |

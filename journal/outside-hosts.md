@@ -22,3 +22,24 @@ Measured with the example, built from the package, on the loopback interface: a 
 - A map stream belongs to a host, so an enrolment needs a whole customer host, and adding one needs a full stop.
 - The extra hop spends the maps' lead of 30 ms. A distant program would need nodes to advance its maps alone; they can only advance all.
 - The relay does not count a user's floors across nodes, because a terminal cannot release one at a dead node.
+
+## The resulting design
+
+### The relay
+
+The customer host becomes a *relay* between the program and the access nodes. It keeps its own copy of each terminal, which hears the same maps and does not transmit.
+So the history, `check`, the API and the [service records](../docs/service-records.md) show what was granted, on the modelled channel. After 0.8 s without the program, the copies keep its links.
+The program follows a [takeover](../docs/takeover.md) by itself. `skylease_terminal_host_outside_host_connected` and `skylease_terminal_host_outside_rejections_total` show its state.
+
+| Not trusted | The relay |
+|---|---|
+| Clock | Serves the time itself, drops claims over 20 ms ahead or 100 ms behind, and removes requests for earlier maps |
+| Users | Removes the rows of users that have no admission on this host, and all requests |
+| Ranks | Puts in its copy's token, entry epoch and weight |
+| Position | Puts in that of the API, and removes claims at nodes that are out of view |
+| Rate | Passes 5,000 datagrams per second, after a burst of 2,000 |
+
+The program's demand and loss are taken as stated; records count a demand that it sets itself as downlink, and ignore it while the API sets `uplink_demand_bps`. It can claim its own minimum on more nodes in view than `max_links`.
+
+A [datagram](../src/terminal_transport/outside_channel.cpp) is encrypted with XChaCha20-Poly1305. Both ends draw an identifier at their start and count their datagrams, so none can be replayed, and an overtaken one is lost.
+The relay sends only to the enrolled address. The registry's log, the hosts' logs and backups hold the key.

@@ -46,3 +46,20 @@ users on average, and as many minimums; the cause is unknown.
 
 A `commit_timeout` can precede the committed answer to the same sequence number, and its request counts as undecided for
 `overcommit`. A voided acknowledgement is now a violation.
+
+## The resulting design
+
+### Overdue requests
+
+With a path to any replica, an answer is owed within 5 s, but a backlog, an election or a slow disk can delay a commit for longer. A terminal therefore
+marks a request as *overdue* after 1.75 s, and any replica answers it without a quorum or a disk. An admitted user gets its
+acknowledgement from the ledger, and any other request or change gets `commit_timeout`, unless the leader has a committed answer that it may send.
+So does a new user that finds no room for 1 s among the 250,000 requests that a leader can hold.
+
+`commit_timeout` is a refusal with a retry delay of 0.5 to 2 s that decides nothing, and ends no admission. A replica that keeps sending 1,000 per second lengthens the delay, up to eightfold. The terminal sends the same
+sequence number to the same region until it has a committed answer or releases. It accepts that answer whenever it
+arrives, so every committed admission is acknowledged and no reservation stays unused. After a restart that can have lost an
+acknowledgement, the timeout is no refusal and adds no delay.
+
+The API shows a change that has timed out with both `change_pending` and the `change_refusal` `commit_timeout`. A request that follows an
+uncommitted release waits for that commit, and gets `commit_timeout` once the release is overdue.

@@ -88,3 +88,50 @@ Any change of timing draws new outcomes for all stored scenarios. Four of about 
 | `timeout_from_before_a_host_restart`, 1 of 16 seeds | Not fixed; a later step changed the timing again. A handover of the leadership, a fade and a relay with 5% loss and 20% reordering delayed one adoption to 2.2 s |
 | `no-fault` 4100290 | Not fixed; likewise. In rain over a full area, a lower rank took units that a suspended minimum could use |
 | `BorderLoadTest.ConcurrentRequestsShareTheCapacityDespiteLossAndReordering` | Two regions admit 90, and one forecast 87 or 88 of the same requests, in either order, with a tolerance of 2. No lock timed out. The earlier code failed at 12 of 25 start times too |
+
+## The resulting design
+
+### Each role under a shortage
+
+- A terminal host [keeps its links and paces recoveries](lateness.md#lateness-and-congestion).
+- An access node withholds maps from a host that does not acknowledge them, and answers no repeated fence, claim or query while its input is old. If its maps are
+  repeatedly late, it sends them up to 150 ms earlier, which delays plans and claims by as much. It then also
+  [waits longer](restore-mechanisms.md#gateway-paths) for its gateways.
+- A gateway drops input whose sender has timed out.
+- Leaders and streams send less to a peer that acknowledges late.
+
+### Queues
+
+No step with a deadline waits behind routine work. A leader has [one queue per kind of step](association.md#a-pass). A terminal host repeats
+requests without a review, and has four queues of reviews:
+
+| Queue | Reviews | Share of a backlog |
+|---|---|---|
+| Minimums | All | 1/2 |
+| Recoveries | A terminal that has lost a link and waits for a grant | 5/16 |
+| Deadlines | A link can have ended; a claim or release; an admitted terminal without a link | 1/8 |
+| Routine | Changed demand or grants; newcomers | 1/16 |
+
+### Newcomers
+
+A leader evaluates no new user while a planning step with a deadline has waited 0.3 s, or a routine one 2 s. The request gets
+[`commit_timeout`](overdue-requests.md#overdue-requests) meanwhile. After 7 s it is refused with `no_capacity`, which `overload_refusals_total`
+counts, and the terminal asks again in 5 to 20 s. Releases, transfers and changes of terms do not wait.
+
+### Missed epochs
+
+A leader logs each missed epoch:
+
+```
+missed epoch 195: the pass started 41 ms late and took 20 ms; input delay 261 ms
+```
+
+The two times may add up to 60 ms. A large input delay shows a backlog of messages, as after a failover. A pass plans for
+at most 20 ms, so one that takes much longer has usually waited for a CPU.
+
+### Limits under a shortage
+
+- Overdue requests wait in a leader's input queue. With about 1% of a core, its answers to a flood can take over 5 s.
+- When all satellites pause at once, as in `correlated-failures.toml`, the recoveries of 2 million users saturate 24 cores for
+  about a second. Maps are then late, and 1,400 to 12,000 users in the largest cities [miss the 2 s limit](timeout-chains.md#deadlines).
+- A pause of 200 to 400 ms of a node that is late already can leave idle users without their unit, beyond the first 20,000 or so per host.

@@ -90,3 +90,34 @@ Three of the nine are stored in `known_failures/`. Three changes were tried on r
 | No copy starts while a floor waits for its rate | 8 |
 
 So few replays cannot tell that from chance. What stands in the way: a node cannot tell a lease for floors from one for shares before the last two epochs, and any share or copy can carry a minimum by chance.
+
+## The resulting design
+
+### What a mix costs
+
+| Mix | Effect |
+|---|---|
+| Terminal types | All terminals share one planned SINR. It assumes the highest gain, and in each direction the type that receives most interference. Each other type subtracts its difference in gain, like shadowing |
+| Powers | The allowance for far side lobes follows the strongest payload, and at least the default one |
+| Bandwidths | Admission control charges a minimum for whole units at the bandwidth where they waste most. The minimum must fit `max_links` beams of the narrowest |
+
+### Shipped constellations
+
+Each file has a Walker shell, and one line that replaces it by an element file. Masks, powers, terminals, users and gateway sites are assumptions.
+
+| Scenario | Published | Payload | Gbit/s per satellite |
+|---|---|---|---|
+| `oneweb` | [588 satellites and 42 gateways; 16 strips of 250 MHz and about 450 Mbit/s](http://www.kusat.com/OneWeb/Resources/), so 7.2 Gbit/s | 1 by 16, 250 MHz, bent pipe | 7.4 |
+| `starlink` | [About 96 Gbit/s per V2 Mini](https://technrok.com/starlinks-path-to-terabit-satellites-engineering-leaps-from-v2-to-v3), second-hand | 6 by 8, 720 MHz | 91.8 |
+| `iridium` | [66 satellites at 780 km with 48 beams, in a band of 10.5 MHz](https://manualshive.com/ru/manual/nal-research-corporation/9602-lp/3061484?page=50) | 6 by 8, 1.3 MHz | 0.115 |
+
+Starlink's beam count is unconfirmed, and its bandwidth and power are fitted to the published capacity. Iridium has no capacity to compare with.
+The [uplink](../docs/uplink.md) bandwidths of the first two are fitted to 2.4 and 6.7 Gbit/s per satellite.
+
+On real processes with their faults (`skylease run`, 2 cores, one run each), all three keep every promise:
+
+| Scenario | Users | Minimum-rate availability | Share of the traffic bound | Cores |
+|---|---|---|---|---|
+| `oneweb` | 24,000 | 99.995% | 83.6% | 0.6 |
+| `starlink` | 30,000 | 100% | 93.7% | 0.9 |
+| `iridium` | 3,500 | 100% | 89.9% | 0.2 |

@@ -50,3 +50,20 @@ variant. The likely cause is the quarantine of the units that shrinking grants w
 
 Heap use, from `mallinfo2`: 1.7 KB for an idle node with one session, and 76 bytes per link with
 10,000 links of which 10% are active.
+
+## The resulting design
+
+### Shares
+
+A link's share is the lower of the plan's level and the beam's own water level, times its weight, clamped to its floor and cap. That water
+level covers all regions, so they meet at equal levels.
+
+A grant within `share_tolerance` of its share keeps its units. If active links outnumber the units that floors leave, those
+without a floor take turns on one unit. Shared protection copies get the units left at `copy_level_units`, or `copy_share` of those that floors leave if that is more. Each is granted in full or not at all: first those of minimums on a cell, and then the smallest.
+A [backhaul limit](backhaul.md#at-an-access-node) lowers the caps first.
+
+### Units
+
+A released unit stays in *quarantine* until the last epoch ever announced for it has passed: by default 2 more epochs
+for a floor, and none for other grants or on a [contended beam](floor-table.md#contended-beams). New floors take best-effort units
+instead of waiting.

@@ -78,3 +78,20 @@ The epochs over 20 ms are the four after a failover (seven before). `double-gran
 All late users of that simulation lost their satellite within 1.5 s of the leader's failure. Best effort left as late as 0.8 s before a setting, which is less than a failover and a plan; it now leaves 1.8 to 2.8 s before.
 A new leader also reviewed idle users in the ledger's order, over 2.5 s, and now scans that queue for setting satellites. Together these took the region from 12 late users to 3, and 50,000 users under Starlink from 75 to 0.
 All of `zanthe-faults` has 14. Active users and minimums are still reviewed in the ledger's order, which leaves 43 of the Pacific fleet late. `setting-storm` was not run.
+
+## The resulting design
+
+### Method of the scheduler benchmark
+
+One planner gets all users of the scenario as admitted, and access nodes that apply each plan at once.
+Times are the thread's CPU time for applying reports and planning, without encoding or sockets. Controllers run with
+`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`, so set it here too. Link changes reach their long-run rate only after several
+passes: use `--seconds 1200` and read the second half.
+
+The phases are a cold start, the scenario's demand, storms of 40,000 lost links, epochs in which 5% of the demands change,
+and a failover. The benchmark fails if floors exceed a beam, or if the delivered changes do not add up to the planned leases.
+
+The plan's leases are water-filled, and count where the true channel supports them. Their traffic is compared with the
+[linear program](bounds.md#bounds-in-a-report) of reports. Their geometric mean rate is compared with the Lagrangian dual of the sum of
+log rates, without protection copies. That bound is given at the true modulations, at the *safe* ones that hold throughout the
+planner's view of a few seconds, and at those less the fade margin.

@@ -36,3 +36,33 @@ the fault. The simulator writes those rows itself, and the checker treats the ho
 
 Of the first 101 seeds with such a crash, 4 failed with `lost_admission` or `overcommit`: a restarted host recorded a saved refusal
 again, although a later request had been admitted. Such a terminal now restarts as requesting.
+
+## The resulting design
+
+### Results by class and case
+
+Each search ran once, with seeds that no fix had seen: `small` on commit cee5fbd, and the others on 36b0b4ff, with charged work.
+
+| Scenarios | Users | `--seed` | Runs | Failed | Simulated hours | Faults |
+|---|---|---|---|---|---|---|
+| `small` | Up to 300 | 93000000 | 10,000 | 1 | 50 | 48,112 |
+| `no-fault` | Up to 40,000 | 9800000 | 300 | 1 | 1.3 | 0 |
+| `single` | Up to 40,000 | 9800000 | 300 | 2 | 1.7 | 429 |
+| `several` | Up to 40,000 | 9800000 | 300 | 4 | 1.7 | 1,241 |
+
+Five of these 7 failures have an `unserved_minimum` [beside spare units](spare-units.md). No search has shown a double grant, a stale term or a
+version regression. [The journal](retention.md#searches) lists earlier searches. The cases with minimums were last measured on 965b173, with seeds 9000
+to 9019, and none had a violation:
+
+| Case | Availability: median | Lowest |
+|---|---|---|
+| `full-area-lossy`, `cell-cut-from-controllers`, `controllers-down-long`, `rain-ramp` | 100% | 100% |
+| `zone-flood` | 99.995% | 99.987% |
+| `convoy` | 99.96% | 99.94% |
+| `rain-satellite-pause` | 99.930% | 99.926% |
+| `rain-cell-cut` | 99.57% | 99.56% |
+| `rain-ramp-orthogonal`, a shortage | 94.2% | 94.0% |
+| `rain-cell-cut-orthogonal`, a shortage | 87.3% | 87.0% |
+
+Interference lowers the admissions in the towns of `rain-ramp`, `rain-cell-cut` and `convoy` by a third to a half, which removes most of
+their shortage. The `orthogonal` variants keep it.

@@ -71,3 +71,78 @@ Found by reasoning, before the search: a claim of a name waits until its release
 | The search checked no generated user, and never failed all nodes or access nodes | It does both. After a rollback it skips generated users, which nothing audits |
 | The mutation that skips the wait for a release survived: the audit repaired the double admission before the test looked | The test now looks while the old region is down |
 | A test of repeats during a lock's wait counted radio requests of a customer, which sends none | It uses a generated user |
+
+## The resulting design
+
+### Generations
+
+One generation is in flight at a time, and later terms wait for its decision. A release supersedes it at once, and needs neither the
+terminal nor its host. A request after a release waits until that is committed. The registry repeats a refused request after the region's retry delay.
+A request without a decision for 2.5 s shows `commit_timeout`, and stays in flight. If its terminal has the region's acknowledgement by then, it shows as admitted.
+
+Moves are committed in the registry too, but regions learn of them from the terminal's reports, and [transfer](ledger.md#transfers) the user by themselves.
+
+### Sources of a read
+
+Changes and reads of single terminals and names are linearizable, unless an answer is marked as stale. Each page of a listing is current, but pages can be of different instants.
+
+| Source | Used | Lacks |
+|---|---|---|
+| A terminal host with a *read lease* | First; one on the API's own machine without the agent. A name lookup asks all hosts | |
+| The registry's leader, after a quorum has confirmed it | If the host is silent, or has had no lease for 1.5 s | Links and suspensions, if the host is silent |
+| The host's cache, marked as stale | If the registry does not answer either | Possibly, confirmed changes. It never says that a terminal does not exist |
+
+A host gets a lease of 0.7 s with each poll that leaves it up to date. The leader confirms a change, or sends it to a region, only once every host has
+acknowledged its changed rows or has lost its lease. Between two polls it pushes the rows. A host's failure therefore delays changes once, by up to 0.95 s. This assumes that monotonic clocks run at the same rate
+over a second; nothing else in the registry depends on a clock.
+
+### Repairs
+
+The leader continuously reads the ledgers, at 10 pages of 1,000 customers per second and region. These differences arise from a transfer, or from a `recover` or `restore`:
+
+| Difference | Repair |
+|---|---|
+| The region of the customer's tile serves its generation, but the row names another | The row follows |
+| A ledger serves a released, deleted or refused customer | The leader releases it there |
+| A ledger has an older generation, or no ledger has the customer | The leader sends the request again. A full area can refuse it |
+| Two regions serve it | The other one is released once the row's region has confirmed. While a higher minimum waits for a signal, so does this |
+| A ledger or a terminal has used a later generation | The row takes a still later one, and its terms apply again |
+| A ledger serves a user without a row | It stays served, `status` lists it, and a deletion ends it. Its identifier is not issued again |
+
+`recover` and `restore` raise the term to the microseconds since time 0, and revisions and generations follow it. New identifiers go only to terminal hosts that have just stated
+the highest one that they know. A host whose cursor is from a discarded history reads all of its rows again.
+
+### Limits of the registry
+
+| Limit | Value |
+|---|---|
+| An idempotency key is remembered for | 10 minutes, or 1,000,000 changes |
+| Uncommitted changes, beyond which others get 429 | 50,000. While the leader is behind, large batches and the changes after them wait for up to 3 s |
+| Moves between tiles, per terminal host | 2,000 per second after a burst of 250. While the host is over 100 ms behind, 40 such moves, requests, releases and deletions |
+| A deleted customer | Its row stays, in the registry and on its host |
+
+### Formats
+
+The log has the [file format](consensus.md#damaged-logs) of a region's, with the entries and snapshots of [registry_log.proto](../src/registry/registry_log.proto), format version 1.
+A snapshot has version 2 once the cluster has had a [booking](../docs/bookings.md) or an itinerary.
+A row is a `Customer` of [customer.proto](../src/customer/customer.proto). The [calls](../src/customer/registry_calls.proto) between the registry, agents, hosts and regions travel in
+[fragments](../src/rpc/rpc.proto), which the caller asks for again until the callee has been silent for 450 ms. A late duplicate of a call with changes is rejected, not executed again.
+
+### The search of the registry
+
+`build/release/tests/registry/registry_test` sends overlapping API calls through the agents of three or five simulated machines, with splits and replica moves in 30% of the seeds.
+`SKYLEASE_REGISTRY_FIRST_SEED` and `SKYLEASE_REGISTRY_SEED_COUNT` select the seeds. Each seed runs these tests:
+
+| Faults | Required |
+|---|---|
+| One node at a time | No call fails, no change takes 2 s, and the five promises hold |
+| Overlapping kills, pauses, cuts, held datagrams, slow, full, old and empty disks, of nodes and whole machines | The calls are linearizable against a sequential model, and no grants overlap or regress |
+| One machine at a time, also with its disk erased | No promise is broken, and a [standby](../docs/takeover.md) serves its minimums within 5 s |
+| Drains of machines | No promise is broken, and no minimum loses over 300 ms |
+| The same, with [bookings](../docs/bookings.md) of moving terminals | Each change takes effect once, the forecast has the table's bookings, and single faults break no promise |
+| A region goes back to an earlier state | The calls are linearizable |
+| The registry goes back | No identifier is issued twice |
+
+After healing, each admitted customer must be in exactly one ledger, with its terms, and be planned, charged and served. The [charges](holds.md#verification-of-holds) must equal the ledgers, which also have generated users and vehicles. `make mutation-check` plants violations that it must notice.
+
+[customers.pml](../specs/customers.pml) and [read_leases.pml](../specs/read_leases.pml) are [Spin models](../docs/replication.md#verification) of the requests and the read leases.

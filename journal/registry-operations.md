@@ -71,3 +71,12 @@ On the same 3 cores, `benchmarks/scenarios/customers.toml` (1,569 processes) wit
 the agent found no leader for 5 s. A shortage of CPU is the likely cause, and was not confirmed.
 
 The slow reads and listings were addressed later; see [registry-latency.md](registry-latency.md).
+
+## The resulting design
+
+### Importing terminal hosts
+
+A registry that was not created at a cluster's first start *imports* each terminal host once. It merges the host's log with the versions that regions had replicated, field by field,
+and takes the admission from the newest ledger entry. That needs the host and a leader in every region. Until then, the host serves from its log, and changes of its terminals get 503, as does every new name.
+A host with an empty directory is imported from the regions alone. One with a damaged log waits until that is restored or removed.
+If two machines gave out one name, both terminals keep it, and `status` lists it.

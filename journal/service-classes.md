@@ -29,3 +29,24 @@ the caps of the others leave; with the expected rates instead, a rising level wo
   then refused an acknowledged user. Such an answer now admits it, and the later request continues as a change.
 - Small seeds 960 and 2086: a second change postponed the deadline of a lowered link limit. The limit has its own deadline.
 - History version 3 is one flipped bit from versions 1 and 2, which a test noticed. The version is 4.
+
+## The resulting design
+
+### Changes of terms
+
+An admitted user requests other terms under a new sequence number. One commit replaces them, and the user keeps its links,
+floors and token throughout.
+
+| Change | Decision |
+|---|---|
+| A higher minimum, in either direction | As a new request: the registry tests the new terms in place of the old, and access nodes reserve the added rate. With one link, they reserve the whole rate, or else the added rate on the beam of its floor. The user gets a new admission epoch, so the added rate preempts no earlier minimum |
+| For a minimum: fewer links, dedicated or required protection | The registry alone |
+| Any other, a higher priority too | Accepted, also in a full area |
+
+The region that owns the user's tile decides the first two, or answers `commit_timeout` after 2 s without a hold. A user that has left its region is first transferred with its old terms.
+
+A refusal commits the old terms under the new number. The old
+minimum holds until the terminal has claimed the higher one, which is owed from 0.5 s after the answer. Links above a
+lowered limit end by then, even if a split minimum needs them.
+
+A restarted terminal repeats an undecided change. Otherwise it adopts the ledger's terms, unless its own were acknowledged later.

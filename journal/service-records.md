@@ -49,3 +49,33 @@ With 20,000 customers on two hosts, a fifth with a minimum, the hosts went from 
 A host without external terminals installs no observer, and a cluster without customers creates no file.
 
 **What stands in the way.** Every machine stores every record: 1,000,000 customers would be 33,000 updates per second and 88 GB on each. Beyond that, records need a subset of machines and forwarded reads.
+
+## The resulting design
+
+### Metering and replication
+
+Each terminal host meters an epoch 2 s after it, once the grant maps have shown whether the access nodes worked. It reports each terminal every second, or with 3,000 or more
+every 30 s. Its launcher stores the [records](../src/customer/usage.proto) in `usage/records.sqlite`, and exchanges changes with a random other machine every second.
+So each machine of `up` has all records and answers alone, and an empty or damaged file is refilled. Under `run`, a machine has only those of its own hosts.
+
+| Event | Result |
+|---|---|
+| A machine is lost | Up to 35 s of its customers' records become unknown. From the host's last poll of the registry until the [takeover](../docs/takeover.md) is `platform_down` |
+| Two instances of a host overlap | An epoch is served if either served it. Otherwise the higher assignment decides. None counts twice |
+| `down`, or a crash | The time until the next `up` becomes `platform_down` |
+| `restore` | A [backup](../docs/operations.md#backup-and-restore) has the records. The time since it is unknown, unless another machine has later ones |
+| The disk is full or hangs | The hosts keep up to 500,000 records in memory, and the launcher logs a warning |
+
+`backup` needs room for a copy of the file in `TMPDIR`. One request reads at most 4,000,000 days of terminals, or 256 MiB of CSV.
+
+### Accuracy and cost
+
+On a shared 32-core virtual machine:
+
+| Measure | Result | Command |
+|---|---|---|
+| An outage against `check`, with kills, pauses, cuts, fades and drains | Within 1 epoch; 4 more if the terminal's position or terms change during a planned takeover | `registry_test --gtest_filter='*Usage*'`, 40 seeds |
+| Bytes in each direction against `check`, with a satellite fault every 3 s | Within 0.06% for 96 terminals around a ring, but up to 0.51% for 24 under one satellite. A fault can misplace one epoch of the terminals that it hits | The same |
+| A month of 1,000 terminals with 10 outages a day | 0.1 s as JSON, 0.2 s as CSV, 0.9 s for all 310,000 outages | `benchmarks/read_usage.py` |
+| Disk, on each machine | 220 bytes per terminal and day | The same |
+| CPU and memory of hosts and launcher, for 20,000 customers | 0.02 cores and 11 MiB more | `/proc` |

@@ -53,3 +53,18 @@ version regression. A seed can be in several classes.
 | Unserved 6 s after healing | 16 |
 | `lost_admission` | 11 |
 | `unanswered_request` | 2 |
+
+## The resulting design
+
+### Model
+
+| Part | Behaviour |
+|---|---|
+| Time | Nodes start at -2 s. Computation takes virtual time only if [work is charged](cost-model.md#cpu-time). Otherwise planning times, missed epochs, generator lag and CPU figures are 0. |
+| Network | As in [faults.md](../docs/faults.md). Datagrams are not authenticated, so every duplicate and replay reaches the state machine. |
+| Disk | A sync takes 1 ms, and writes submitted during it share the next. A kill keeps a random prefix of the sync in progress; an append at its end can be truncated or padded with zeros. |
+| Pause | The node queues 1,024 datagrams and drops the rest. |
+| Node failure | An exception, an oversized datagram or a timer that stays due ends the node and makes the run invalid. |
+
+Every hop takes at least 2 ms, so the nodes with events in one 2 ms window run in parallel. Every window waits for
+its slowest thread, so use fewer `--threads` on a busy machine.

@@ -58,3 +58,55 @@ The search notices four planted violations (`tests/mutation`). In 12 seeds it mi
 replace theirs at the same time. `test_old_replica_runs_until_its_successor_is_a_member` asserts that rule.
 
 `src/runtime` did not shrink. It lost the gossip, the chunk transfer and the postponement, and gained first contact, joins of any role and the copy of restored logs: 250 lines more in all.
+
+## The resulting design
+
+### A change
+
+1. A command on any machine proposes a new value of one part, on the condition that the versions it has read are current.
+2. The registry's leader commits the value in chunks, and then a manifest, which gives it the next *version*. It appends no manifest after the
+   proposal's deadline, which for `apply` is 15 s before its epoch.
+3. Every launcher reports its status five times a second, through its API agent, and downloads the parts that are newer. It also compares its cache with
+   those of the other launchers in turn, so a machine whose layout or keys are too old to reach the registry catches up too.
+4. The launcher stores the part and reloads its nodes. If its disk fails or stalls for 2 s, the nodes get the part from memory.
+
+A part counts as *applied* on a machine once it is both stored and loaded. `status` lists under `Differences` each running machine that has not applied one.
+A machine is *silent* after 3 s without a status.
+
+### Procedures
+
+The leader runs [`get_next_action`](../src/specification/procedures.hpp), a function of the specification and the statuses. Any leader therefore continues any procedure.
+
+| Step | Waits until |
+|---|---|
+| A replica replaces a member | All machines that answer have applied the layout |
+| The replaced replica is removed | Its group has committed the replacement |
+| A region splits by itself | It is large enough, and all machines that take controllers answer |
+| A new region gets users | It has a leader, and all machines that may serve have applied the layout |
+| Nodes sign with a new key | It is the newest one of every machine in use |
+| Nodes drop a key | No machine in use signs with it, or has it as its newest |
+
+`apply` waits for the machines that answer, and warns of the others. They load the network when they return.
+
+### Starting a machine
+
+| Directory | `up` with `--host` |
+|---|---|
+| Has a cluster | Asks the other launchers for newer parts for 0.5 s, and starts |
+| Empty, with `--peer ADDRESS` | Copies the scenario, the start time and the keys in use from that machine. Its replicas count as lost, and catch up |
+| Empty, with a scenario file | Does the same with any of its `[[hosts]]` that runs. If all of them are waiting like this one, the first chooses a start time 5 s and 10 ms per satellite ahead |
+| Empty, with a scenario file and `--start-time` | Creates the cluster before that time, and counts as a replacement after it |
+
+### Recovery and upgrade
+
+A new, [recovered](../docs/operations.md#recover) or restored registry can lack changes that machines have applied, and whose replicas hold data.
+It therefore *imports* each part of which a machine has a higher version. The caches of earlier formats have versions below all committed ones.
+
+A recovery raises all later versions above the lost ones, so no import overrides a change since then. A machine that returns with such a lost change discards it,
+with a warning, and moves the disks of its replicas to `data/controller-N.before-epoch-E`. If its nodes already run, they restart. A machine whose own `--join` was lost needs that option again.
+
+### The search of the specification
+
+[specification.proto](../src/specification/specification.proto) has the formats. The [registry's search](registry-customers.md#the-search-of-the-registry) also runs `SpecificationSearchTest`, in which simulated launchers
+propose cells, moves, splits and keys during kills, cuts, full, old and empty disks, and rollbacks of the registry. Each version must have one value, each machine must accept every signing key,
+and after healing all must agree on a specification with every confirmed change and no refused one.

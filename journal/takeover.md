@@ -65,3 +65,34 @@ Found by an existing test: the throttle of an overloaded host ended once that ho
 - A row has the token of its admission. A successor that finds it expired keeps the inherited floors, but claims no new one until a leader has renewed it.
 - The hysteresis of ranks at an edge is not in the row, so a successor ranks a customer by its last crossing.
 - Two standbys suffice for two lost machines. Nothing creates a third.
+
+## The resulting design
+
+### Assignments
+
+An *assignment* is a number in the registry's log that rises with each takeover. Its last decimal digit is the instance.
+[`get_next_assignment`](../src/registry/takeover_policy.hpp) derives it from the instances' polls alone.
+
+1. The assigned instance starts its terminals from the rows, and states the number to all access nodes. Every radio message names it from then on.
+2. An access node serves only the highest number that it has seen since its start, and answers a lower one with that. A leader drops the reports of a lower one.
+3. The new instance inherits all floors and links. Its first map is for the epoch in which the previous instance's last grant expires.
+4. An instance stops once it learns that a higher number *has started*. A number that is only committed stops nobody, because its instance can fail first.
+5. An access node with links asks the host's other instances every second, which corrects a lost notice and its own restart.
+
+An instance that restarts continues its stored assignment without the registry. After `recover`, the registry adopts the highest number that an instance states.
+Only the serving instance has a read lease. [takeover.pml](../specs/takeover.pml) is a Spin model of these rules.
+
+### Checking a takeover
+
+Each instance records when it starts and stops. `check` tests overlap, versions, terms, link limits and overcommit on every instance, and
+compares the instances' grants at each access node:
+
+| Violation | Case |
+|---|---|
+| `double_grant` | Two instances have units for one user in one epoch |
+| `version_regression` | The version that was sent later is not higher |
+| `stale_term` | The lower assignment was sent later, and the access node did not restart in between |
+
+In the first second after a takeover, a grant needs only a request under an earlier instance, or one that a crash can have lost. A rank can fall
+across a takeover only if the position has changed, or if no instance recorded one of the user's sequence numbers. All other promises follow the highest assignment that has started. From a failure until the takeover, the host's users are not checked, so a
+killed machine makes the verdict `INCOMPLETE`, and a paused one `INVALID`. A machine that stops with only standbys prevents no pass.

@@ -58,3 +58,24 @@ Measured on a shared 32-core machine with a load average near 30. The API figure
 
 In one `perf` profile of a 20 s simulation in which 200,000 users arrive, marking and writing changes took 0.8% of all samples. A user
 that does not change costs nothing.
+
+## The resulting design
+
+### Restarts
+
+A host appends each changed admission, token and [customer row](../docs/registry.md) to `data/terminal-host-N/terminals.log`, and
+to a second copy, `cluster/terminal-host-N/terminals.log.backup`. At a start it takes each record from
+either copy, so one can be old, missing or damaged. If a record since the newest snapshot is valid in no copy, a host with generated users refuses to start, and changes neither; a customer host reads its rows from the registry.
+A record has a checksummed revision at both ends. A damaged record with neither intact, or from a release without them, can count as the newest.
+A running host rewrites both copies when it finds one removed, truncated or replaced.
+
+A first request from a tile that is about to be [split off](growth.md#steps-of-a-split) waits until both copies are synced. Other changes are
+saved once per epoch. After a restart, a generated user repeats its request or uncommitted release with a higher sequence number, or only reports if it is admitted.
+A host with customers first keeps its radios off until its rows are current: for 0.4 s if the registry does not answer, and at most for 5 s.
+
+The log holds checksummed records of [terminal_log.proto](../src/terminal_host/terminal_log.proto), format
+version 4, and is compacted into snapshots. A host reads versions 2 and 3, and the `admissions.bin` and `external.bin` of version 1.
+A deleted customer is freed once its links have ended, except for its row of about 220 bytes, its name and its fleet.
+
+A ready leader answers `unknown` to the report of a user that it lacks. The terminal then repeats its request, and keeps its token and floors until the answer.
+The registry [repairs](registry-customers.md#repairs) all other differences between customers and ledgers.

@@ -94,3 +94,30 @@ all links dropped (one run each).
 
 It was off so that the baseline measured recovery through the leader alone.
 [restores-and-protection.md](restores-and-protection.md) has the later timing and the choice of the default.
+
+## The resulting design
+
+### Reports
+
+An admitted terminal sends its whole state when any of it changes, through any access node that covers it, until it has a
+receipt. The leader keeps the report with the highest `batch_id`. A new leader assumes that terminals are idle, stationary and in
+clear sky, so only the others report when the term rises.
+
+### Links
+
+A terminal sends and receives only through an access node that covers it with CQI 1 or more. A link without signal ends
+at the start of that epoch. If the node still offers it when the signal returns, the terminal adopts it from the next map.
+
+A terminal holds at most `max_links` links. It keeps, in this order: floors, units from its region, units from its previous
+region, copies, failing units, standbys. A link with units ends with the current epoch, and its replacement starts then.
+
+### Uplinks
+
+A host sends routine reports once per epoch, and a lost link or a higher loss at once. Reports of minimums leave first, then
+requests that have a running deadline, reports of active users, first requests, and reports of idle users. If no uplink works, the host probes all nodes in view at once, because each would otherwise cost a timeout.
+
+### Limits of a terminal host
+
+- The terminals of a host share what it learns about terms and failed nodes, and one map stream per
+  access node. A lost datagram affects all terminals in it.
+- The clock of a host inside the cluster must be true time. Access nodes adopt it if all other clocks have restarted.

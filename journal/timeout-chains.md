@@ -148,3 +148,23 @@ restore fell from 555 to 506 ms, and from 1,131 to 992 ms with the leader dead. 
 
 No bound holds for an unlimited chain of faults. At 80 ms of delay, each leader that dies before its first plan costs about
 500 ms, and each one that is cut from a user's last access node about 850 ms. A minimum gets no hedge on a beam that is over half reserved.
+
+## The resulting design
+
+### Deadlines
+
+[timing.hpp](../src/core/timing.hpp) holds the protocol's timings, and asserts at compile time that these paths leave 25% of their limit unused. They assume
+one failure unless stated, default tunables and round trips of up to 170 ms.
+
+| Limit | Path, ms | Sum |
+|---|---|---|
+| A grant 2 s after a drop | Detection 300; pacing of idle users 380; share and first-unit claims until preemption is allowed 380; queries for free units 40; quarantine and map 400 | 1,500 |
+| An idle user's share 2 s after many nodes fail | Detection 300; pacing 800; claim and map 140 | 1,240 |
+| A suspension notice in 2 s | Detection 300; search 300 | 600 |
+| A silent host's units in 2 s | Silence 1,200; queries 40; map 200 | 1,440 |
+| An answer in 5 s | Overdue age 1,750; a lost transmission 350; the host's and the access node's timeouts 550; another transmission 350; round trip 170; reordering 500 | 3,670 |
+| Adoption of a claim in 2 s | The access node's report 700; round trip 170; pass 100; plan lead 200 | 1,170 |
+| A link 5 s after an admission | The acknowledgement follows the plan. If a failover loses that: one cycle of the planner's quota 2,500; round trip 170; pass 100; plan lead 200 | 2,970 |
+
+The first four contain no controller. Two paths have no such margin: an idle user that must preempt after many nodes fail
+needs 1,920 ms, and a congested host waits up to 1,200 ms for a silent node.

@@ -61,3 +61,53 @@ On 7c00c763, the seeds 1001 to 2000 of `uplink` and 1001 to 1090 of `uplink-sing
 
 - The checker does not compute the uplink's SINR. That needs the position of each unit's sender in every co-channel beam, and its transmit pattern.
 - Access nodes could avoid shared slots, if claims said that a floor has no power to spare.
+
+## The resulting design
+
+### Power of a floor
+
+It spends the power greedily where it carries the most, and leaves other units unused. The default terminal fills 20 blocks at its downlink's modulation:
+45 Mbit/s at 45 degrees. With a whole beam it sends about 120 Mbit/s, against 450 down.
+
+A floor has the highest CQI at which its units also carry the uplink minimum within half of that power. The other half covers up to three ranges that share slots;
+a terminal with more ranges computes its rate, and claims a lower CQI if that is too low.
+Rain or a weak transmitter thus lowers the CQI, which adds units. If no CQI suffices, a request is refused with the [bottleneck](../docs/admission-control.md#bottlenecks) `uplink`, and an admitted
+minimum is suspended. [`get_floor_cqi`](../src/radio/uplink.hpp) decides this for the planner, terminals, admission control and the checker.
+
+### Interference on the uplink
+
+Power control bounds it. A terminal sends only what its modulation needs plus the allowance, and that modulation is at most the downlink's [planned](../docs/network-model.md#interference) one.
+It therefore reaches any other beam at most 8 dB stronger than that beam's downlink reaches it. A unit has one sender per beam.
+
+| Source | Bound |
+|---|---|
+| The satellite's other beams | 7.5 dB of the allowance, with the default payload and every sender in its worst position. A test computes it |
+| Other satellites | The remaining allowance. Tiles avoid satellites that are close in the sky, which protects both directions |
+
+### Traffic in both directions
+
+```sh
+benchmarks/compare_directions.py scenarios/{fleet,monsoon}.toml --seed 31
+```
+
+The table has the traffic as a share of [linear programs](bounds.md#bounds-in-a-report) that assign the directions independently. The mix has a third each of 4:1, 1:1 and 1:4.
+
+| Demand, down to up | `monsoon`: down | Up | Both | `fleet`: down | Up | Both |
+|---|---|---|---|---|---|---|
+| 1:0 | 82.4% | | 82.4% | 90.6% | | 90.6% |
+| 4:1 | 82.4% | 94.0% | 85.1% | 90.6% | 94.5% | 91.6% |
+| 1:1 | 81.5% | 80.3% | 81.1% | 89.6% | 62.8% | 80.3% |
+| Mix | 75.4% | 73.7% | 74.7% | 75.1% | 62.3% | 70.5% |
+
+Pairing costs little while all users have one ratio, and 7 to 15 points of the downlink in the mix. The programs ignore power, which limits the uplink of `fleet`: its ships ask for up to 200 Mbit/s.
+
+### Limits of paired grants
+
+- A unit that one direction leaves idle is lost to all other users; see above.
+- The checker does not compute the uplink's SINR from the granted units. The allowance is not derived for other beam grids, or for the sum over other satellites.
+- Gateways and feeder links are charged the paired rate in both directions, and cannot have a lower limit for the uplink.
+- With payloads of different ratios, floors on the wider return carriers are larger than they need be. A floor that power enlarges also has a lower downlink modulation.
+- An access node places ranges without regard to slots. If it fragments a floor that has no power to spare, the uplink can lack its minimum for some epochs.
+- Best-effort shares ignore power, so a terminal can hold units that it cannot fill on the uplink.
+- In deep rain, two [seeds of the fault search](uplink.md#searches) break a promise for one epoch.
+- Upgrade all machines before the first uplink terms. An earlier release rejects their ledger rows.
