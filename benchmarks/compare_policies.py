@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Prints the table of docs/scheduler.md: simulates each scenario with each policy."""
+"""Prints the figures of docs/scheduler.md: simulates each scenario with each policy."""
 
 import argparse
 import json

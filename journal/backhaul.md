@@ -65,7 +65,7 @@ The *budget* of a map is the lower of the feeder rate and the sum of the node's 
 
 | Order | Gets the budget |
 |---|---|
-| 1 | [Floors](../docs/floors.md), by rank across all beams. A higher rank preempts with a notice, as on one beam |
+| 1 | [Floors](floor-table.md#the-resulting-design), by rank across all beams. A higher rank preempts with a notice, as on one beam |
 | 2 | One unit for each other link with demand, in turns if need be |
 | 3 | Shares, at one level in units for all beams |
 | 4 | Shared protection copies, from what shares leave at `copy_level_units` |
@@ -104,7 +104,7 @@ Spare capacity and the traffic bound include the limits. [report.md](../docs/rep
 - Between nodes, a higher priority takes a full gateway's capacity after about 1 s, and only at gateways that its node uses. Equal priorities go by arrival, not by rank.
 - Traffic changes to a surviving gateway within an epoch. The time that a real router needs for that is not modelled.
 - A gateway keeps its capacity, and a satellite its payload, for as long as a state directory lasts. `apply` can add shells with other payloads, and gateways with a capacity if the cluster started with one.
-- While minimums fill over half of the gateways, standby capacity is partial. After a gateway's failure, some minimums can then be suspended for up to 1 s although others have room; see [the known failures](../docs/simulator.md#known-failures).
+- While minimums fill over half of the gateways, standby capacity is partial. After a gateway's failure, some minimums can then be suspended for up to 1 s although others have room; see [the known failures](../tests/fault_search/known_failures/README.md).
 - Inter-satellite links are unlimited.
 - A full backhaul leaves no rate for shared protection copies, and triples link changes. Leases cost about 2 cores for 1,200 satellites that all have users.
 

@@ -23,3 +23,18 @@ stopped machine only delays the rotation. With 1,346 processes on a machine with
 
 Dropping the old token key at once would void the tokens that let terminals restore their minimums without a controller. It stays
 for one token lifetime. A forged token is useless without a terminal host's new pair key.
+
+## The resulting design
+
+### Backups
+
+Files have mode 0600, and `restore` verifies their digests in `backup.json`. Run by root, it gives the files to the owner of the directory, or for a new one of the backup. `backup` omits a replica whose disk is unreadable
+if a majority of its group has intact logs. A stopped machine saves only itself. Backups of single machines are restored each on its own machine; the newest network and layout of all apply, and a replica that moved between them
+gets the log of its predecessor. Terms and grant versions then exceed all that the lost cluster used, provided that the wall clock is correct. `up` refuses while the original runs on the same machine.
+
+### Steps of a rotation
+
+Pair keys are derived with keyed BLAKE2b. With `--host`, the run key depends on the key file, the start time, the base port, the policy and the scenario, so a datagram is valid in one run only.
+All nodes first accept the new keys, then sign with them, then drop the old ones. Another rotation can begin at any step. A repetition within 30 minutes changes nothing; later, an unchanged key file is an error.
+`up` with a new key file begins the rotation on that machine, and finds the keys in use in `cluster/previous.keys`. A launcher gives its keys in use to any holder of its newest key file.
+A process counts its nonces up from a random value, so no restart, restore or wrong clock repeats one.

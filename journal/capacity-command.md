@@ -10,7 +10,7 @@ cluster's own admission control on the scenario's requests.
 ### Method
 
 The command submits the minimums of all populations within 3,000 km (farther with backhaul limits), in order of arrival, to
-the cluster's own [admission control](../docs/admission-control.md), and repeats refused requests as
+the cluster's own [admission control](../docs/capacity.md#what-fits), and repeats refused requests as
 terminals do. If none of the population's is refused for capacity, it adds copies until one is.
 
 [`[[service_changes]]`](../docs/scenario.md#service_changes) are submitted at their times, and a refused change is not repeated. The population must fit at its

@@ -3,8 +3,8 @@
 ## Problem
 
 One slow access-node machine made a satellite kill break the 2 s promise at 20 million users. A 0.4 s pause of all
-satellites broke it at 2 million. [docs/cpu-shortage.md](../docs/cpu-shortage.md) and
-[docs/terminal.md](../docs/terminal.md#lateness-and-congestion) have the resulting rules.
+satellites broke it at 2 million. [design.md](../docs/design.md#cpu-shortage) and
+[lateness.md](lateness.md#lateness-and-congestion) have the resulting rules.
 
 ## A slow machine
 

@@ -84,7 +84,7 @@ and satellite passes, and [work.cpp](../src/core/work.cpp) has their costs. A no
 
 ### Starved runs
 
-A [CPU shortage](../docs/cpu-shortage.md) can break time limits. `simulate` reports every violation, but the search fails a run with `slow_cpu` faults only for these:
+A [CPU shortage](../docs/design.md#cpu-shortage) can break time limits. `simulate` reports every violation, but the search fails a run with `slow_cpu` faults only for these:
 
 | Period | Counters |
 |---|---|

@@ -14,7 +14,7 @@ After a few seconds without CPU time the cluster stayed overloaded. To reproduce
 
 Reading the code showed two more: a timeout repeated a stream's whole window, and a late receipt counted for nothing.
 
-[docs/cpu-shortage.md](../docs/cpu-shortage.md) has the resulting rules. Every row below is a single run.
+[design.md](../docs/design.md#cpu-shortage) has the resulting rules. Every row below is a single run.
 
 ## The confinement
 
@@ -74,7 +74,7 @@ unasked, because only the terminal knows which beam covers it.
 
 | Who | Sign | Reaction |
 |---|---|---|
-| Terminal host | Late input, timers or maps | [Keeps its links and paces recoveries](../docs/terminal.md#lateness-and-congestion) |
+| Terminal host | Late input, timers or maps | [Keeps its links and paces recoveries](lateness.md#lateness-and-congestion) |
 | Terminal host | A node without punctual maps answers no claims | Sends it one request per epoch |
 | Access node | Every gateway reply is late | Sends no redundant probes |
 | Access node | A host has not acknowledged 15 maps | Withholds maps, then sends one with the current state |

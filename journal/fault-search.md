@@ -202,7 +202,7 @@ measured. Rows are cumulative, except for rejected ones.
 
 The wait is a trade-off and not a proof: in seed 5,023,636 it delays a first grant into the next failure.
 Ordering all floors of a beam by their admission time would need one arbiter for
-all regions. [probation.md](probation.md) describes what replaced the wait. [simulator.md](../docs/simulator.md#known-failures) lists what still fails.
+all regions. [probation.md](probation.md) describes what replaced the wait. [README.md](../tests/fault_search/known_failures/README.md) lists what still fails.
 
 ## Failures of fresh seeds
 

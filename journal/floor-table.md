@@ -11,7 +11,7 @@ with several faults. With the [stricter checker](stricter-checker.md) it failed 
 ## Decision
 
 Only the terminal knows within an epoch what works, and only the access node knows what is free. The terminal therefore owns
-its floors, the node arbitrates by rank, and a plan is a proposal. [docs/floors.md](../docs/floors.md) has the rules,
+its floors, the node arbitrates by rank, and a plan is a proposal. [floor-table.md](#the-resulting-design) has the rules,
 [floor-model.md](floor-model.md) the Spin model and [mechanism-counts.md](mechanism-counts.md) what was deleted.
 
 The alternative of one-epoch grants for all units beyond a firm reserve was not built. Only contended beams use them, so
@@ -57,7 +57,7 @@ The checker therefore excuses more preemptions: 3 in `probationary_minimum_is_di
 
 ## Searches
 
-These ran on changing code, and fixes saw them. [docs/simulator.md](../docs/simulator.md#results) has the final ones.
+These ran on changing code, and fixes saw them. [realistic-search.md](realistic-search.md#results-by-class-and-case) has the final ones.
 
 | Class | Seeds | Failed |
 |---|---|---|
@@ -160,4 +160,4 @@ placement 45 ms before the epoch, and earlier for over 4,000 changes, and a host
   parts and change links often.
 - When rain hits tens of thousands of one host's minimums at once, the host needs most of a second to search for all of them. Some
   then lose units without a notice, or wait beside spare units for too long.
-- [simulator.md](../docs/simulator.md#known-failures) lists the violations that remain.
+- [README.md](../tests/fault_search/known_failures/README.md) lists the violations that remain.

@@ -41,7 +41,7 @@ keeps the bottleneck in memory in between. Carrying it through ledgers and answe
 
 ### Backhaul
 
-These rules apply only to a network that states [backhaul](../docs/backhaul.md) keys. With fewer than two gateways, all its minimums are `unprotected`.
+These rules apply only to a network that states [backhaul](../docs/network-model.md#backhaul) keys. With fewer than two gateways, all its minimums are `unprotected`.
 
 - A minimum is charged its rate in whole units. Minimums take at most 90% of a feeder or gateway; handovers and first units need the rest.
 - All minimums together must fit in all gateways but the largest, and with their dedicated copies in all of them.

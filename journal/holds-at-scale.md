@@ -63,7 +63,7 @@ API agents and terminal hosts take no detour. `check` still excuses `commit_time
 
 ### Speed of holds
 
-[`hold_benchmark`](../docs/benchmarks.md#forecast) sends the 1,365,100 minimums of `zanthe-10x-hotspots.toml` within 10 s. The leader had 4 cores of a loaded AMD EPYC.
+[`hold_benchmark`](../benchmarks/README.md) sends the 1,365,100 minimums of `zanthe-10x-hotspots.toml` within 10 s. The leader had 4 cores of a loaded AMD EPYC.
 A terminal whose verdict is [overdue](overdue-requests.md#overdue-requests) gets `commit_timeout`, and later its answer.
 
 | Requests | Verdict: median; longest |

@@ -12,7 +12,7 @@ nodes, probes of covering nodes, reassembled grants and versioned commits. With 
 |---|---|
 | The [modelled design](registry-models.md#holds-amendments): a row and a hold per user and region, ordered by (term, index), with inquiries and a fence in the ledger | Correct in Spin with seven amendments. Not built: it needs a ledger field, tombstones for every user that ever had a row, and a retransmission state per user |
 | Charges only in the leader's memory, read from the ledgers after each failover | Smallest. Rejected by reasoning: after a failover of the registry, a region without a quorum would block its neighbours' minimums |
-| **One ordered session per region, and committed charges** | Built. `docs/holds.md` |
+| **One ordered session per region, and committed charges** | Built. See [below](#the-resulting-design) |
 
 The session replaces most amendments. A region is the only writer of its charges, and its calls take effect in order, so a hold is just a charge that the region has not replaced yet.
 
@@ -108,5 +108,5 @@ A region that was recovered states its ledger in its next session, like any othe
 
 ### Verification of holds
 
-[holds.pml](../specs/holds.pml) is a [Spin model](../docs/replication.md#verification) of the sessions. The [registry's search](registry-customers.md#the-search-of-the-registry) checks throughout that every admitted minimum is charged,
+[holds.pml](../specs/holds.pml) is a [Spin model](../docs/testing.md) of the sessions. The [registry's search](registry-customers.md#the-search-of-the-registry) checks throughout that every admitted minimum is charged,
 and after healing that the charges and the forecast equal the ledgers.

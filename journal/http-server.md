@@ -46,3 +46,15 @@ The one I/O thread therefore saturates near 27,000 requests per second.
 
 Asio treats `ECONNABORTED` from `accept` as "would block". With edge-triggered epoll, the connections behind it in the backlog then waited for the next new
 one, and `test_api_survives_transient_accept_error` timed out. `enable_connection_aborted` makes it an error, which is retried.
+
+## The resulting design
+
+### Limits
+
+The server holds 10,000 connections, or half of the descriptors that `ulimit -Hn` leaves, and 256 MiB of bodies. At either limit it closes
+the connections that have waited longest for their clients. Idle ones are closed after 60 s. Changes of terminals hold no thread while they wait. Any other route runs 384 requests at once, and others wait up to 5 s.
+Requests wait so that a terminal host gets at most 1,000 reads per second from each machine, and an access node 20 queries.
+
+Headers have at most 64 KiB, and a request must arrive within 5 s. A node must answer within 3 s. TLS is version 1.2 or later, and renewed files are taken within a second.
+A token has 32 to 1,024 letters, digits or any of `-._~+/=`. A user's stream omits moves and renewals, can omit the first of two versions within 10 ms, and ends if its terminal host does not answer.
+A fleet's stream then continues from the registry, about once per second.

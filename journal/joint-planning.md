@@ -106,7 +106,7 @@ user-minute, and "Forced" is those that orbits force.
 | One planner's time per epoch for all users, p99 | 0.5 ms | 0.3 ms | 5.6 ms | 72 ms |
 
 The untuned places are 31° S, 105° E for the ships, and 6° S, 23° E for `monsoon`, with its rain at 4° S, 21° E. The last three rows
-are from [`scheduler_benchmark`](../docs/benchmarks.md#scheduler) with `--seed 31 --seconds 120`, or 30 s for `zanthe-peak`, on one core of a
+are from [`scheduler_benchmark`](planner-speed.md#method-of-the-scheduler-benchmark) with `--seed 31 --seconds 120`, or 30 s for `zanthe-peak`, on one core of a
 busy 32-core VM. A cluster divides `zanthe-peak` among about ten leaders.
 
 ## The resulting design

@@ -5,7 +5,7 @@ decisions that led to them.
 
 ## Scaling curve
 
-Figures of this and the next three sections are from commit bcfdd5b unless stated otherwise, and have not been measured with [claims](../docs/floors.md).
+Figures of this and the next three sections are from commit bcfdd5b unless stated otherwise, and have not been measured with [claims](floor-table.md#the-resulting-design).
 [The journal](scaling.md) lists every run, failed ones included.
 
 The machines are virtual, each with 8 AMD EPYC cores and 32 GiB. Their speeds differed by a factor of 1.5 in a short test,

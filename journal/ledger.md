@@ -13,7 +13,7 @@ the access nodes. [consensus.md](consensus.md) has the choice of the log, and [a
 A request below the ledger's sequence number is ignored, and one equal to it gets the committed answer. A region that has
 transferred the user answers with a redirect. So does one that neither holds the user nor owns its tile, after it has committed the redirect. Any other request of a user that is not admitted takes four steps:
 
-1. The region's forecast admits or refuses best effort. A minimum needs a [hold](../docs/holds.md) of the registry.
+1. The region's forecast admits or refuses best effort. A minimum needs a [hold](holds.md) of the registry.
 2. For a minimum, the planner sends two *tentative* leases: the floor to one access node, and the
    failure headroom to another, on beams where both fit beside its other reservations. After three rejections the request is refused, and after 1.5 s without replies it gets `commit_timeout`.
    If it was rejected or lacks a link or units while an access node in view does not answer, as in an area without users, the leader first waits up to 1.1 s.

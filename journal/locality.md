@@ -124,8 +124,8 @@ It also missed 71 during the warm-up, which reports do not count.
 | Over 72 beams in view | The planner compares 12 satellites, drawn from the region's own order of preference, unless fewer than three are usable. |
 | Over 64 access nodes in view | A terminal host compares 32 of them for its uplink. |
 | Over 64 satellites in view on average | The capacity forecast merges other regions' light tiles into blocks of 200 km, and adds no local samples. |
-| Over 1,500 satellites | About 1,500 of them carry [transit traffic](../docs/network-model.md#relay-delay). |
+| Over 1,500 satellites | About 1,500 of them carry [transit traffic](resource-model.md#relay-delay). |
 | From 3,000 satellites | Idle renewals, and retransmissions, fences, Hellos and gateway searches that keep failing, are slowed by a factor of one per 1,500 satellites, up to 8. |
-| Over 16 regions | The [order of successors](../docs/network-model.md#zones-and-regions) differs between regions, so several machines take over the leaders of a failed one. |
+| Over 16 regions | The [order of successors](resource-model.md#placement-of-replicas) differs between regions, so several machines take over the leaders of a failed one. |
 | A leader with 100 sessions or more | It does not transfer its leadership because of unserved access nodes in its first 10 s, or 3 s if none replies. |
 | A region with over 245,000 subscribers | Each replica keeps 600 bytes of resident heap per further subscriber, so that page faults do not delay a failover. |

@@ -12,7 +12,7 @@ the first two. The review's method is not recorded, so the script below counts b
 | Size thresholds | 15 | 23 | 18 |
 
 Both aims were **missed**. The list of 22 was drawn up knowing the review's total, so the agreement confirms nothing.
-[architecture.md](../docs/architecture.md#mechanisms) names the 15.
+[mechanism-counts.md](#mechanisms) names the 15.
 
 ## Moving the timings into one header
 

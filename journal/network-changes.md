@@ -26,3 +26,16 @@ machine with a load average near 60) replaced 120 satellites and 2 cells, moved 
 None of 1,533 handovers of minimums had a gap. The only lost epoch was the start of the rain, before the first command.
 With 150,000 users in three regions, all promises held too, but 21 of 41,324 handovers had a gap. Minimums lost service only at the
 start of the rain, and for one epoch (301 users) at the periodic history rotation, which took the terminal hosts 83 to 204 ms.
+
+## The resulting design
+
+### Timing of an `apply`
+
+- A retirement waits until satellites or cells that were added just before it have served for 5 s. The processes of retired nodes stop 5 s after it.
+- A satellite that takes the orbital slot of a retiring one, within 5 degrees as seen from below, would interfere with it. Both then switch at the next multiple of 64 epochs, and their users get no
+  handover beforehand. The other retirements follow 5 s after that.
+- The change takes effect on time even on a machine that cannot store it, where `apply` exits with 3. The launcher retries every second.
+- A repetition is recognised with the same epoch or one up to 10 minutes later. An earlier epoch advances its additions and retirements.
+- `--elements` replaces any update that was due later, and gives an added satellite the payload of the others from element files.
+- A new gateway is by default in the nearest gateway's zone, and a moved one takes the controllers at its site with it.
+- Admission control uses the new network at once. A retirement is refused while a region has no leader.

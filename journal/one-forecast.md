@@ -124,7 +124,7 @@ The two differences above 1% were not traced. The earlier program varies by 5% b
 
 ### Speed of the forecast
 
-The forecast of minimums uses up to 8 threads, and its results do not depend on their number. [`forecast_benchmark`](../docs/benchmarks.md#forecast) submits all minimums within 10 s, here on
+The forecast of minimums uses up to 8 threads, and its results do not depend on their number. [`forecast_benchmark`](../benchmarks/README.md) submits all minimums within 10 s, here on
 4 cores of a loaded AMD EPYC. A full area gets 4,000 requests for 2 Mbit/s under `zanthe.toml`, and 25,000 under `zanthe-10x.toml`.
 
 | Scenario | Full areas | First answer: median; longest | First answers that are `commit_timeout` | Admitted in the areas, of one forecast per area | First verdict of a new leader |

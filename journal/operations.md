@@ -82,3 +82,38 @@ and access nodes trim their heaps. Anonymous memory with 40,500 users and 49 acc
 History stayed within 1 MiB of its 64 MiB limit or below it. In the simulator, all nodes of a 4,500-user
 network used 15.6 MiB after 2 hours and 16.6 MiB after 10.7 hours, rising in three steps. The source of
 those steps was not found, and nothing has run for a month.
+
+## The resulting design
+
+### Failing disks
+
+`up` waits while the disk is full, and can be repeated after a crash of the first start. A node that exits is restarted after 1 s, doubling up to 60 s, and makes its window invalid.
+A replica whose own disk hangs delays only its own restart: `down` kills it after 15 s, and `up` continues without it after 10 s. A log that cannot be read counts as lost, and is kept as
+`NAME.replaced-unreadable-N`. A node's text log over 512 KiB is emptied, and its last part kept as `.log.1`. Retention keeps the current and the last complete segment.
+
+An edited scenario file only causes a warning at the first `up` of a directory from an earlier version, because the new program can read the same files differently, and on a machine that reaches no other one, because it can have missed an `apply`.
+
+### Steps of a restart
+
+| Node | Drained when | `restart` continues when |
+|---|---|---|
+| Controller, registry replica | Another replica leads, and a majority votes without it. `drain` does not count other drained replicas | It has caught up and votes |
+| API agent | At once | It answers. Its machine's terminal routes get 503 meanwhile |
+| Customer host, selected by `host:` | A [standby](../docs/machines.md#takeover) serves it | It is not restarted |
+| Gateway | No access node with links uses it | Its clock is synchronized |
+| Satellite, cell | It has no links | Its start-up silence is over |
+
+`restart` drains, kills, starts and undrains nodes in that order of roles: one replica per group
+at a time, the leader last; one gateway at a time; and up to `--parallel` (64) access nodes with links
+whose footprints do not overlap. A selected node that is down or hung is started without a drain, and one that retires meanwhile is skipped. `replace` is the same for
+replicas, with an empty disk. If the command is interrupted, `status` shows what is still draining.
+
+Both refuse to stop a replica that answers unless a majority of its group votes without it. A replica whose disk fails, or has stalled for 2 s, does not count. `replace` also
+refuses unless a majority runs with an intact log. It renames the old log to `raft.log.replaced-EPOCH`, and deletes that only once the
+replica votes again. A replica whose disk does not respond until the timeout keeps its log.
+
+### Steps of a forced recovery
+
+`recover` makes a majority of the replicas voting, those with the newest logs among those that can write, and refuses if the group has a leader. It moves the log of an absent local replica to
+`data/controller-N.before-epoch-E`. A replica that returns with its old disk discards its log if that contradicts the recovered one. The term jumps to the number of microseconds since time 0,
+above any that an access node has seen.

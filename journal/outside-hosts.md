@@ -29,7 +29,7 @@ Measured with the example, built from the package, on the loopback interface: a 
 
 The customer host becomes a *relay* between the program and the access nodes. It keeps its own copy of each terminal, which hears the same maps and does not transmit.
 So the history, `check`, the API and the [service records](../docs/service-records.md) show what was granted, on the modelled channel. After 0.8 s without the program, the copies keep its links.
-The program follows a [takeover](../docs/takeover.md) by itself. `skylease_terminal_host_outside_host_connected` and `skylease_terminal_host_outside_rejections_total` show its state.
+The program follows a [takeover](../docs/machines.md#takeover) by itself. `skylease_terminal_host_outside_host_connected` and `skylease_terminal_host_outside_rejections_total` show its state.
 
 | Not trusted | The relay |
 |---|---|

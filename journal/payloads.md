@@ -112,7 +112,7 @@ Each file has a Walker shell, and one line that replaces it by an element file. 
 | `iridium` | [66 satellites at 780 km with 48 beams, in a band of 10.5 MHz](https://manualshive.com/ru/manual/nal-research-corporation/9602-lp/3061484?page=50) | 6 by 8, 1.3 MHz | 0.115 |
 
 Starlink's beam count is unconfirmed, and its bandwidth and power are fitted to the published capacity. Iridium has no capacity to compare with.
-The [uplink](../docs/uplink.md) bandwidths of the first two are fitted to 2.4 and 6.7 Gbit/s per satellite.
+The [uplink](../docs/network-model.md#uplink) bandwidths of the first two are fitted to 2.4 and 6.7 Gbit/s per satellite.
 
 On real processes with their faults (`skylease run`, 2 cores, one run each), all three keep every promise:
 

@@ -75,3 +75,11 @@ about 270 KiB were relocations and data of the program and its libraries.
 `peak_memory_mib` adds each process's anonymous resident size, sampled every 2 s from `statm`, to its
 file-backed PSS, read once. Reading the full PSS on every sample would walk page tables under each
 node's memory-map lock.
+
+## The resulting design
+
+### Several launchers
+
+Time 0 is 2 s after the last node has loaded its files. Before its nodes start, each launcher adopts the time of the first machine that answers. The remaining error adds to the injected delay and to history timestamps;
+`hosts` in `metrics.json` has the measured offsets. A machine that rejoins a run records the time without a launcher as a `kill` of each of its nodes. Raft logs are synced and history files are not, so a power loss can
+remove the machine's latest `plans` and `epochs` rows.

@@ -8,7 +8,7 @@ deleted, an older disk showed deleted terminals and repeated releases, names wer
 
 ## Decision
 
-One Raft group owns the rows (docs/registry.md). `ledger_writer`, `ledger_reconciler`, `terminal_recovery`, `position_verifier`, `tombstone_table`, the launcher's
+One Raft group owns the rows. `ledger_writer`, `ledger_reconciler`, `terminal_recovery`, `position_verifier`, `tombstone_table`, the launcher's
 ledger relay and the API's name locks are gone. Only the field-wise merge survives, in the import.
 
 ### Who sends a request to the region
@@ -137,7 +137,7 @@ A row is a `Customer` of [customer.proto](../src/customer/customer.proto). The [
 |---|---|
 | One node at a time | No call fails, no change takes 2 s, and the five promises hold |
 | Overlapping kills, pauses, cuts, held datagrams, slow, full, old and empty disks, of nodes and whole machines | The calls are linearizable against a sequential model, and no grants overlap or regress |
-| One machine at a time, also with its disk erased | No promise is broken, and a [standby](../docs/takeover.md) serves its minimums within 5 s |
+| One machine at a time, also with its disk erased | No promise is broken, and a [standby](../docs/machines.md#takeover) serves its minimums within 5 s |
 | Drains of machines | No promise is broken, and no minimum loses over 300 ms |
 | The same, with [bookings](../docs/bookings.md) of moving terminals | Each change takes effect once, the forecast has the table's bookings, and single faults break no promise |
 | A region goes back to an earlier state | The calls are linearizable |
@@ -145,4 +145,4 @@ A row is a `Customer` of [customer.proto](../src/customer/customer.proto). The [
 
 After healing, each admitted customer must be in exactly one ledger, with its terms, and be planned, charged and served. The [charges](holds.md#verification-of-holds) must equal the ledgers, which also have generated users and vehicles. `make mutation-check` plants violations that it must notice.
 
-[customers.pml](../specs/customers.pml) and [read_leases.pml](../specs/read_leases.pml) are [Spin models](../docs/replication.md#verification) of the requests and the read leases.
+[customers.pml](../specs/customers.pml) and [read_leases.pml](../specs/read_leases.pml) are [Spin models](../docs/testing.md) of the requests and the read leases.

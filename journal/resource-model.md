@@ -45,3 +45,50 @@ Every satellite process runs its own path search, so the total grows faster than
 - The first SGP4 omitted the drag term of the node. It was 0.2 m off after three days, which a 1 m tolerance would have
   hidden; the test uses 1 mm.
 - HEALPix is linked statically. `ldd` lists 39 entries for the shared library, and 1,600 processes would load them.
+
+## The resulting design
+
+### Placement of replicas
+
+Gateways without a zone are clustered by position, about four per zone, into at least five zones if there are five
+such gateways. Tiles are divided into contiguous regions of about `region_user_count` subscribers. A tile is never
+split, so a large city can unbalance them.
+
+With five or more zones, a region has one replica in each of the five nearest. Otherwise it has three, spread over
+zones first and gateway sites second. Controllers are named `REGION.RANK`, in order of distance from the subscribers. Elections
+use the same order, except that the order after the nearest replica rotates by one every 16 regions. The leaders of a
+failed machine therefore have their successors on several machines.
+
+### Relay delay
+
+Each satellite links to its four nearest neighbours in line of sight, and to gateways that see it above 10 degrees.
+In a constellation of more than 1,500, only a fixed pseudo-random subset of about 1,500 counts as neighbours and
+carries transit traffic, so the cost of a path search does not grow with the constellation.
+Ground paths are great-circle fibre, as is the path of a satellite that the mesh does not connect. One-way delay,
+before jitter, is a base plus propagation, up to a cap.
+
+| Leg | Base, ms | Cap, ms |
+|---|---|---|
+| Access node to gateway | 15 | 45 |
+| Gateway to controller | 5 | 30 |
+| Site to site, across zones | 20 | 75 |
+| Site to site, in one zone | 1 | 75 |
+
+| Path | Default one-way delay | With `delay_ms = [a, b]` |
+|---|---|---|
+| Access node to controller, through a gateway | 20 to 75 ms from geometry, plus up to 5 ms of jitter | Uniform in `[a, b]` |
+| Access node to gateway | 15 to 45 ms, plus up to 5 ms | Half of that |
+| Controllers and gateways in different zones | 20 to 75 ms, plus up to 5 ms | Uniform in `[a, b]` |
+| Controllers and gateways in one zone | From distance, plus up to 1 ms | Unchanged, unless `target` names one of them |
+| Registry replica to a controller, a replica or an API agent | As between controllers. Agent `N` is at the site of slot `N` modulo the slots, in no zone | As between controllers |
+| Terminal host to a registry replica or an API agent | 2 ms | Uniform in `[a, b]` |
+| Radio | 5 ms to a satellite, 2 ms to a cell | Unchanged |
+
+Both directions have the same distribution. Every hop takes at least 2 ms. A datagram waits at its receiver, so it outlives its sender.
+On processes, batching adds up to 5 ms at a gateway or terminal host, and 1 ms elsewhere.
+
+### Rounding of the model
+
+Beam edges are rounded to five decimals, and their overlap uses the orbital rate plus the Earth's. Element sets are rotated from TEME by mean sidereal time, with UT1 taken as UTC.
+A satellite covers nothing while SGP4 fails for it. Intervals of avoidance start at multiples of 64 epochs, and a bent pipe sees a gateway if it does at both ends of one.
+The ratio of paired rates is the highest among the payloads, at least 1, and rounded up to an eighth. Fades and positions are evaluated at the start of each epoch.

@@ -127,7 +127,7 @@ gateway with one time request per epoch. Only replies count as reachability, so 
 Without a reply, the node probes other gateways, one of them in another zone, and switches. If none replies, its maps escalate within
 about three epochs: `probe_missed` makes minimums claim elsewhere, `gateway_overdue` makes all terminals do so, and `no_gateway` ends
 renewals. A slow relay postpones the last two, but not the first. After a lost reply it probes more often, so that a lossy relay does not look like a cut. Its own stalls count as neither.
-While its maps are so late that it [advances](../docs/cpu-shortage.md) them by 50 ms or more, each step waits four epochs longer, and it sends no redundant probes.
+While its maps are so late that it [advances](../docs/design.md#cpu-shortage) them by 50 ms or more, each step waits four epochs longer, and it sends no redundant probes.
 
 A node with a contended beam that floors fill by half also sends five probes every 20 ms, which show each cut, delay or pause of 50 ms after its end. The next map says
 `was_interrupted`, and users that wait for units claim a first unit.

@@ -72,7 +72,7 @@ and often a served user that needs more units does. Steady departures in a short
 ## Searches
 
 Fixes saw all of these. From the third on, the code also has interference and service classes; from the fourth, region splits and no
-deferred releases. [docs/simulator.md](../docs/simulator.md#results) has the final search.
+deferred releases. [realistic-search.md](realistic-search.md#results-by-class-and-case) has the final search.
 
 | First seed | Seeds per class | Failed: no fault, single, several | Small seeds, from 1,000 times the first | Failed |
 |---|---|---|---|---|

@@ -60,7 +60,7 @@ So each machine of `up` has all records and answers alone, and an empty or damag
 
 | Event | Result |
 |---|---|
-| A machine is lost | Up to 35 s of its customers' records become unknown. From the host's last poll of the registry until the [takeover](../docs/takeover.md) is `platform_down` |
+| A machine is lost | Up to 35 s of its customers' records become unknown. From the host's last poll of the registry until the [takeover](../docs/machines.md#takeover) is `platform_down` |
 | Two instances of a host overlap | An epoch is served if either served it. Otherwise the higher assignment decides. None counts twice |
 | `down`, or a crash | The time until the next `up` becomes `platform_down` |
 | `restore` | A [backup](../docs/operations.md#backup-and-restore) has the records. The time since it is unknown, unless another machine has later ones |

@@ -9,7 +9,7 @@ convergence between regions, the earlier diagnosis, was a minor cause.
 
 The search finds about one such seed in 10,000. Each fix was therefore measured on 41 minimised failures,
 each with its own `run.seed` and with 1 to 15. The fixes were designed on these scenarios, so the rates
-overstate the gain on fresh seeds. [simulator.md](../docs/simulator.md#results) has the search's result.
+overstate the gain on fresh seeds. [realistic-search.md](realistic-search.md#results-by-class-and-case) has the search's result.
 
 | Change, cumulative | Failed of 656 |
 |---|---|

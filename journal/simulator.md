@@ -68,3 +68,11 @@ version regression. A seed can be in several classes.
 
 Every hop takes at least 2 ms, so the nodes with events in one 2 ms window run in parallel. Every window waits for
 its slowest thread, so use fewer `--threads` on a busy machine.
+
+### Overlapping faults
+
+Overlapping kills and pauses of one node last until the last one ends, and each kill applies its `disk` at its end. Clock steps add. The longest sync time,
+the lowest CPU share and the latest delivery apply. A fault on a dead node applies from its restart, except that a `replay` delivers nothing.
+Faults with the same `at_s` all resolve before any takes effect. With `n` targets, target `i` starts `spread_s * i / n` late, in the order controllers, satellites, cells,
+gateways, registry replicas, API agents. A cut between any two of an access node, its gateway and the controller drops their datagram. Without a leader, `leader:` selects
+the live replica that led last. A machine that is down delays the resolution of such a selector by 1 s.

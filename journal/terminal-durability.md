@@ -63,7 +63,7 @@ that does not change costs nothing.
 
 ### Restarts
 
-A host appends each changed admission, token and [customer row](../docs/registry.md) to `data/terminal-host-N/terminals.log`, and
+A host appends each changed admission, token and [customer row](../docs/design.md#the-registry) to `data/terminal-host-N/terminals.log`, and
 to a second copy, `cluster/terminal-host-N/terminals.log.backup`. At a start it takes each record from
 either copy, so one can be old, missing or damaged. If a record since the newest snapshot is valid in no copy, a host with generated users refuses to start, and changes neither; a customer host reads its rows from the registry.
 A record has a checksummed revision at both ends. A damaged record with neither intact, or from a release without them, can count as the newest.

@@ -47,7 +47,7 @@ releases reject, so no other row changed, and ledgers need no new version. Witho
 
 ## Pairing against independent directions
 
-[The results](../docs/uplink.md#results) are relative to programs that also ignore fairness and link limits, so the row without uplink demand is the reference. With one ratio, pairing
+[The results](#traffic-in-both-directions) are relative to programs that also ignore fairness and link limits, so the row without uplink demand is the reference. With one ratio, pairing
 loses at most 1 point of the downlink. With a mix it loses 7 points in `monsoon` and 15 in `fleet`, since a unit serves one user in both directions. Independent grants could recover those, and no more.
 
 ## Searches
@@ -71,7 +71,7 @@ It spends the power greedily where it carries the most, and leaves other units u
 
 A floor has the highest CQI at which its units also carry the uplink minimum within half of that power. The other half covers up to three ranges that share slots;
 a terminal with more ranges computes its rate, and claims a lower CQI if that is too low.
-Rain or a weak transmitter thus lowers the CQI, which adds units. If no CQI suffices, a request is refused with the [bottleneck](../docs/admission-control.md#bottlenecks) `uplink`, and an admitted
+Rain or a weak transmitter thus lowers the CQI, which adds units. If no CQI suffices, a request is refused with the [bottleneck](../docs/capacity.md#what-fits) `uplink`, and an admitted
 minimum is suspended. [`get_floor_cqi`](../src/radio/uplink.hpp) decides this for the planner, terminals, admission control and the checker.
 
 ### Interference on the uplink
