@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Prints the table of docs/uplink.md: paired grants against bounds with independent directions."""
+"""Prints the table of journal/uplink.md: paired grants against bounds of independent directions."""
 
 import sys
 from pathlib import Path

@@ -3,7 +3,7 @@
 The planner made a newcomer with a voided reservation wait for 0.9 or 1.5 s
 ([fault-search.md](fault-search.md#new-admissions-during-a-failure)). Two replays still had an `overcommit`, and the waits
 kept newcomers unserved beside spare capacity. Access nodes now arbitrate instead;
-`ledger.md` of commit a14b530 has the rules and the argument. [Ranks](floor-table.md#rank) have replaced probation.
+`docs/admission.md` of commit a14b530 has the rules and the argument. [Ranks](floor-table.md#rank) have replaced probation.
 
 ## Method
 

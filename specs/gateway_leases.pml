@@ -1,4 +1,4 @@
-/* Leases of one gateway's capacity; see docs/backhaul.md. A gateway with a wrong clock leases one
+/* Leases of one gateway's capacity; see journal/backhaul.md. A gateway with a wrong clock leases one
  * unit of capacity per epoch, and restarts without its state. Answers arrive at any later time, or
  * never, so a node holds everything that was ever sent to it.
  *

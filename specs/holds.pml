@@ -1,5 +1,5 @@
 /* Holds: the registry is the only authority for the capacity of minimums. One user, two regions.
- * See docs/holds.md.
+ * See journal/holds.md.
  *
  * Each step is a commit. A call or a verdict can be lost, and one can be held and delivered later,
  * repeatedly. Requests reach only the region that holds the user, as in customers.pml.

@@ -1,5 +1,5 @@
 /* Takeover of a customer host under a higher assignment number, for one user with a minimum.
- * See docs/takeover.md.
+ * See journal/takeover.md.
  *
  * The registry can replace an instance that still runs, and the next instance need not start.
  * Instances restart from their caches. Access nodes forget assignments on a restart. A claim or

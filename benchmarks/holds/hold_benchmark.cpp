@@ -1,5 +1,5 @@
 // Sends all minimums of a scenario from its regions to the registry's replicas, in the simulator.
-// The replicas take as much virtual time as their code takes wall time. See docs/benchmarks.md.
+// The replicas take as much virtual time as their code takes wall time. See benchmarks/README.md.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>

@@ -1,4 +1,4 @@
-"""Measures the registry on five launchers of this machine. See docs/benchmarks.md.
+"""Measures the registry on five launchers of this machine. See benchmarks/README.md.
 
 Example:
   PYTHONPATH=clients/python python3 benchmarks/registry/measure_registry.py writes reads failover

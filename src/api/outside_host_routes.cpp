@@ -1,4 +1,4 @@
-// The routes that enrol terminal hosts outside the cluster. See docs/outside-hosts.md.
+// The routes that enrol terminal hosts outside the cluster. See journal/outside-hosts.md.
 #include <sodium/randombytes.h>
 
 #include "api/request_body.hpp"

@@ -13,7 +13,7 @@ namespace skylease {
 inline constexpr Duration max_agent_answer_delay = 12s;
 
 /// The node through which one machine's HTTP API reaches the registry and all terminal hosts. It
-/// stores nothing. See docs/registry.md.
+/// stores nothing. See journal/registry-customers.md.
 class ApiAgent : public Node {
  public:
   /// `network` and `context` must outlive the agent.

@@ -1,5 +1,5 @@
 // Holds each first acknowledgement until the planner has given its user a lease.
-// See docs/admission.md.
+// See journal/ledger.md.
 #pragma once
 
 #include <functional>

@@ -1,5 +1,5 @@
 // Answers each request or release from the ledger, proposes its entry, or starts its evaluation.
-// See docs/admission.md.
+// See journal/ledger.md.
 #pragma once
 
 #include <map>

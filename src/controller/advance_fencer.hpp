@@ -1,5 +1,5 @@
 // Gives the region's term to the access nodes that its users can reach within a token's lifetime,
-// so that they can grant claims while no controller runs. See docs/admission.md.
+// so that they can grant claims while no controller runs. See journal/leases-and-fencing.md.
 #pragma once
 
 #include "controller/load_registry.hpp"

@@ -1,4 +1,4 @@
-// Divides the room for best effort among the regions that share it. See docs/admission-control.md.
+// Divides the room for best effort among the regions that share it. See docs/capacity.md.
 #pragma once
 
 #include <deque>

@@ -1,4 +1,4 @@
-// Decides the requests of admitted users for other terms. See docs/admission.md.
+// Decides the requests of admitted users for other terms. See journal/service-classes.md.
 #pragma once
 
 #include "controller/load_registry.hpp"

@@ -13,7 +13,7 @@
 namespace skylease::controller {
 
 /// A leader's session with the registry. It asks for holds, and keeps the registry's charges of
-/// the region equal to the ledger's minimums and the holds in use. See docs/holds.md.
+/// the region equal to the ledger's minimums and the holds in use. See journal/holds.md.
 class HoldClient {
  public:
   HoldClient(const Environment& environment, const scheduler::Planner& planner,

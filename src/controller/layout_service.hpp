@@ -1,4 +1,4 @@
-// A replica's part in layout changes. See docs/growth.md.
+// A replica's part in layout changes. See journal/growth.md.
 #pragma once
 
 #include "controller/environment.hpp"

@@ -10,7 +10,7 @@ namespace skylease::controller {
 class Leadership;
 
 /// Answers overdue requests on arrival, in every Raft role. It needs no quorum, disk or queue, and
-/// changes no admission. See docs/admission.md.
+/// changes no admission. See journal/overdue-requests.md.
 class OverdueResponder {
  public:
   OverdueResponder(Environment& environment, const EpochClock& clock)

@@ -1,4 +1,4 @@
-// How long a newcomer can wait for a leader that is short of CPU time. See docs/cpu-shortage.md.
+// How long a newcomer can wait for a leader that is short of CPU time. See journal/overload.md.
 #pragma once
 
 #include "core/timing.hpp"

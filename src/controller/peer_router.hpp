@@ -1,4 +1,4 @@
-// Carries the messages of a Raft group around a cut between two replicas. See docs/replication.md.
+// Carries the messages of a Raft group around a cut between two replicas. See journal/consensus.md.
 #pragma once
 
 #include <functional>

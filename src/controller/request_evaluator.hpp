@@ -1,5 +1,5 @@
 // Takes a new admission or an increase from its queue to a decision: best effort through the
-// region's forecast, and a minimum through a hold and a reservation. See docs/admission.md.
+// region's forecast, and a minimum through a hold and a reservation. See journal/ledger.md.
 #pragma once
 
 #include "controller/newcomer_queue.hpp"

@@ -1,5 +1,5 @@
 // Keeps the planner's users and their loads equal to the ledger's, applies their reports, and sends
-// them committed answers. See docs/admission.md.
+// them committed answers. See journal/ledger.md.
 #pragma once
 
 #include <set>

@@ -1,4 +1,4 @@
-// Transfers the users whose tiles a split gave to another region. See docs/growth.md.
+// Transfers the users whose tiles a split gave to another region. See journal/growth.md.
 #pragma once
 
 #include <set>

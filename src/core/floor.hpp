@@ -1,4 +1,4 @@
-// Floors and their ranks. See docs/floors.md.
+// Floors and their ranks. See journal/floor-table.md.
 #pragma once
 
 #include <compare>

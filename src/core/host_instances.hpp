@@ -1,5 +1,5 @@
 // A customer host can have several instances, on different machines. The one with the highest
-// assignment serves, and the others are standbys. See docs/takeover.md.
+// assignment serves, and the others are standbys. See journal/takeover.md.
 #pragma once
 
 #include "core/identifiers.hpp"

@@ -1,5 +1,5 @@
 // How a terminal host exchanges datagrams with an enrolled program outside the cluster. The node
-// encrypts and authenticates them itself. See docs/outside-hosts.md.
+// encrypts and authenticates them itself. See journal/outside-hosts.md.
 #pragma once
 
 #include <boost/endian/arithmetic.hpp>

@@ -56,7 +56,7 @@ struct UplinkTerms {
 };
 
 /// `min_rate_bps` and `max_rate_bps` are *paired rates*: the downlink rates of the units that carry
-/// both directions. Without uplink terms they equal the contract's. See docs/uplink.md.
+/// both directions. Without uplink terms they equal the contract's. See journal/uplink.md.
 struct ServiceTerms {
   std::uint32_t min_rate_bps = 0;  ///< 0 for best effort.
   std::uint8_t max_links = max_links_per_user;

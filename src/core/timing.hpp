@@ -31,7 +31,7 @@ inline constexpr Duration downlink_timeout = 250ms;
 /// A request of this age is *overdue*: any replica answers it at once, without a commit.
 inline constexpr Duration overdue_request_age = 1750ms;
 
-// ---- Claims. See docs/floors.md. ----
+// ---- Claims. See journal/floor-table.md. ----
 
 /// Access nodes send the maps of the next epoch in this part of an epoch, widened by a radio delay.
 inline constexpr Duration first_map_offset = 48ms;

@@ -1,4 +1,4 @@
-// The timings that let a terminal host answer reads from its cache. See docs/registry.md.
+// The timings that let a terminal host answer reads from its cache. See docs/design.md.
 #pragma once
 
 #include "core/time.hpp"

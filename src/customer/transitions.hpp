@@ -1,5 +1,5 @@
 // The admission state machine of one customer row. It is deterministic, and one generation is in
-// flight at a time, except that a release supersedes a request. See docs/registry.md.
+// flight at a time, except that a release supersedes a request. See journal/registry-customers.md.
 #pragma once
 
 #include <optional>

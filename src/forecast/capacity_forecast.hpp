@@ -1,4 +1,4 @@
-// Admission control: whether a request still fits over the horizon. docs/admission-control.md
+// Admission control: whether a request still fits over the horizon. docs/capacity.md
 // states the rules, and journal/admission-control.md explains the method.
 #pragma once
 

@@ -1,4 +1,4 @@
-// The framing of record files: a file header, then checksummed blocks. See docs/history.md.
+// The framing of record files: a file header, then checksummed blocks. See docs/formats.md.
 #pragma once
 
 #include <cstddef>

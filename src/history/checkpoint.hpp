@@ -1,5 +1,5 @@
 // Checkpoints make the open segment of a state directory checkable after a crash. See
-// docs/history.md.
+// journal/history-writes.md.
 #pragma once
 
 #include <optional>

@@ -16,7 +16,7 @@ namespace skylease {
 /// its CPU time.
 inline constexpr Duration access_node_flush_interval = 1s;
 
-/// Writes the record file of one process incarnation, in the format of docs/history.md.
+/// Writes the record file of one process incarnation, in the format of docs/formats.md.
 ///
 /// Rows are encoded in small blocks, so no call takes long, and an idle writer holds no compression
 /// state. Equal sequences of calls give equal bytes. I/O failures throw `std::system_error`.

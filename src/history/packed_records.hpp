@@ -1,4 +1,4 @@
-// The small record files of a segment, stored as one file. See docs/history.md.
+// The small record files of a segment, stored as one file. See journal/history-writes.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// Makes the membership of a Raft group follow the layout. See docs/growth.md.
+// Makes the membership of a Raft group follow the layout. See journal/growth.md.
 #pragma once
 
 #include <optional>

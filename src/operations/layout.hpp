@@ -1,4 +1,4 @@
-// The procedure that moves replicas and splits regions. See docs/growth.md.
+// The procedure that moves replicas and splits regions. See journal/growth.md.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -1,4 +1,4 @@
-// What the backhaul of an access node leaves for floors. See docs/backhaul.md.
+// What the backhaul of an access node leaves for floors. See journal/backhaul.md.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// What access nodes and gateways both know about leases of capacity. See docs/backhaul.md.
+// What access nodes and gateways both know about leases of capacity. See journal/backhaul.md.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// The last answer that a region gave one user. docs/admission.md describes the row.
+// The last answer that a region gave one user. journal/ledger.md describes the row.
 #pragma once
 
 #include "protocol/rows.hpp"

@@ -1,4 +1,4 @@
-// The uplink budget of paired grants. See docs/uplink.md.
+// The uplink budget of paired grants. See docs/network-model.md.
 #pragma once
 
 #include <span>

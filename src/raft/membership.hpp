@@ -1,4 +1,4 @@
-// Which members form a group. See docs/replication.md.
+// Which members form a group. See journal/consensus.md.
 #pragma once
 
 #include <boost/container/small_vector.hpp>

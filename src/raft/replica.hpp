@@ -1,4 +1,4 @@
-// One member of a Raft group, as a state machine without I/O. See docs/replication.md.
+// One member of a Raft group, as a state machine without I/O. See journal/consensus.md.
 #pragma once
 
 #include <cstddef>

@@ -10,7 +10,7 @@
 namespace skylease::registry {
 
 /// A leader's side of the regions' sessions. It passes their calls to the `HoldAuthority` in order,
-/// commits the changes, and then sends the verdicts. See docs/holds.md.
+/// commits the changes, and then sends the verdicts. See journal/holds.md.
 class HoldService {
  public:
   /// `is_new_cluster`: no ledger precedes the registry.

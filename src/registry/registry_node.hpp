@@ -8,7 +8,7 @@
 namespace skylease::registry {
 
 /// One replica of the registry, the Raft group that owns the customers and the specification. Its
-/// node index is its member index. See docs/registry.md.
+/// node index is its member index. See journal/registry-customers.md.
 class RegistryNode final : public Node, private raft::Host {
  public:
   /// `network` and `context` must outlive the node.

@@ -9,7 +9,7 @@
 namespace skylease::registry {
 
 /// A leader's work on the specification: it commits the machines' proposals, serves the parts, and
-/// runs `get_next_action` on their statuses. See docs/specification.md.
+/// runs `get_next_action` on their statuses. See journal/specification.md.
 class SpecificationService {
  public:
   SpecificationService(const Environment& environment, ProposalQueue& proposals)

@@ -1,4 +1,4 @@
-// Which instance of a customer host serves next. See docs/takeover.md.
+// Which instance of a customer host serves next. See journal/takeover.md.
 #pragma once
 
 #include <optional>

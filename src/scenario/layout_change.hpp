@@ -1,4 +1,4 @@
-// Changes of the layout: the regions, their replicas and the replicas' hosts. See docs/growth.md.
+// Changes of the layout: the regions, their replicas and the replicas' hosts. See docs/machines.md.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
 // Plans all links of one best-effort user together, by their effect on the sum of log rates.
-// See docs/scheduler.md and journal/joint-planning.md.
+// See docs/design.md and journal/joint-planning.md.
 #pragma once
 
 #include <optional>

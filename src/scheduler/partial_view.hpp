@@ -1,5 +1,5 @@
 // Under a dense sky, a view has the passes of only the satellites that the planner uses.
-// See docs/scheduler.md#tile-views.
+// See journal/dense-sky.md.
 #pragma once
 
 #include <vector>

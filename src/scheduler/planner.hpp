@@ -1,4 +1,4 @@
-// Incremental link association for one region. See docs/scheduler.md.
+// Incremental link association for one region. See journal/association.md.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>

@@ -1,4 +1,4 @@
-// Computes tile views ahead of their use, as background tasks. See docs/scheduler.md#tile-views.
+// Computes tile views ahead of their use, as background tasks. See journal/dense-sky.md.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// The layout changes that a running cluster makes by itself. See docs/growth.md.
+// The layout changes that a running cluster makes by itself. See journal/growth.md.
 #pragma once
 
 #include <map>

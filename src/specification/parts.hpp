@@ -1,4 +1,4 @@
-// The parts of the specification, and their order. See docs/specification.md.
+// The parts of the specification, and their order. See journal/specification.md.
 #pragma once
 
 #include <array>

@@ -11,7 +11,7 @@ namespace skylease::terminal {
 using BatchNumber = std::uint64_t;
 
 /// Collects the users whose stored state has changed into numbered batches, for an application that
-/// saves them. One batch is open. See docs/terminal.md.
+/// saves them. One batch is open. See journal/terminal-durability.md.
 class ChangeTracker {
  public:
   explicit ChangeTracker(UserRange users) : users_(users), last_batches_(users.user_count) {}

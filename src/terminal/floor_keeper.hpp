@@ -5,7 +5,7 @@
 namespace skylease::terminal {
 
 /// Keeps the minimum of each admitted terminal on floors, without a leader. It never gives up a
-/// working floor that the minimum needs. See docs/floors.md.
+/// working floor that the minimum needs. See journal/floor-table.md.
 class FloorKeeper {
  public:
   FloorKeeper(const HostClock& clock, Radio& radio, const NodeTable& nodes, ReviewQueue& reviews,

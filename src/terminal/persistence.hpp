@@ -1,5 +1,5 @@
 // What a terminal keeps across a restart. Each change of a stored member needs a call of
-// `ChangeTracker::mark_changed`. See docs/terminal.md.
+// `ChangeTracker::mark_changed`. See journal/terminal-durability.md.
 #pragma once
 
 #include "terminal/persistence.pb.h"

@@ -122,7 +122,7 @@ class TerminalGroup : public Node {
   /// An earlier process can have acknowledged grant maps until `process_start`, by default now.
   void complete_restart(std::optional<Time> process_start = std::nullopt);
 
-  // These are for an instance of a host with standbys. See docs/takeover.md.
+  // These are for an instance of a host with standbys. See journal/takeover.md.
   void set_assignment(Assignment assignment) { sender_.set_assignment(assignment); }
   /// Orders the later reports after all that another instance has sent so far.
   void advance_report_version() { uplink_.advance_batch_id(); }

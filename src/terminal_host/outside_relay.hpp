@@ -11,7 +11,7 @@ namespace skylease::terminal_host {
 
 /// Joins an enrolled program to the radio of one customer host. While that program runs its
 /// terminals, the host's own copies of them hear the same maps and are muted. So the history, the
-/// service records and the API show what was granted. See docs/outside-hosts.md.
+/// service records and the API show what was granted. See journal/outside-hosts.md.
 class OutsideRelay {
  public:
   struct Environment {

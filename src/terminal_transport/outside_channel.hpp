@@ -1,4 +1,4 @@
-// The datagrams between an outside terminal host and its relay. See docs/outside-hosts.md.
+// The datagrams between an outside terminal host and its relay. See journal/outside-hosts.md.
 #pragma once
 
 #include <array>

@@ -11,7 +11,7 @@
 namespace skylease::terminal {
 
 /// Runs the terminals of an enrolled host outside the cluster, over UDP, on the caller's thread.
-/// The operator decides their identifiers, positions and terms. See docs/outside-hosts.md.
+/// The operator decides their identifiers, positions and terms. See journal/outside-hosts.md.
 class OutsideHost {
  public:
   /// Returns once it has the cluster's time, network and rows. Throws `std::runtime_error` after

@@ -1,4 +1,4 @@
-// The return carriers of a network. See docs/uplink.md.
+// The return carriers of a network. See docs/network-model.md.
 #pragma once
 
 #include <vector>

@@ -1,4 +1,4 @@
-"""Plays nodes of a prepared cluster against real ones, as docs/security.md specifies."""
+"""Plays nodes of a prepared cluster against real ones, as docs/formats.md specifies."""
 
 import contextlib
 import importlib

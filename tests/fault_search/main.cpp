@@ -1,4 +1,4 @@
-// The seeded fault search. docs/simulator.md describes its use.
+// The seeded fault search. docs/testing.md describes its use.
 #include <fmt/os.h>
 #include <spdlog/spdlog.h>
 

@@ -34,7 +34,7 @@ std::vector<GatewayInput> load_gateways() {
 }
 
 /// Returns roughly the sum of the minimums that an area admits in clear sky. It is fitted to the
-/// table in docs/admission-control.md: the orbits are densest at latitude 53.
+/// table in journal/admission-control.md: the orbits are densest at latitude 53.
 double estimate_capacity_kbps(LatLon centre, double radius_km) {
   const double distance_deg = std::abs(std::abs(centre.lat_deg) - 53);
   return (3e6 + 5e6 * std::max(0.0, 1 - distance_deg / 22)) * std::max(1.0, 0.65 + radius_km / 150);

@@ -111,7 +111,7 @@ CheckResult check_promises(const Deployment& deployment, const RunHistory& histo
   return result;
 }
 
-/// docs/simulator.md states what a run with `slow_cpu` faults owes.
+/// journal/cost-model.md states what a run with `slow_cpu` faults owes.
 CheckResult check_run(const Deployment& deployment, RunHistory& history, int limit_percent) {
   std::set<std::string> waived_counters = {"unadopted_claim", "leaked_lease",
                                            "interfered_grant_epochs", "unserved_after_healing",

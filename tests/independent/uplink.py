@@ -1,4 +1,4 @@
-"""The uplink of paired grants, by docs/uplink.md."""
+"""The uplink of paired grants, by docs/network-model.md."""
 
 from collections import defaultdict
 from functools import lru_cache

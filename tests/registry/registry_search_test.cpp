@@ -1,5 +1,5 @@
 // Random API calls during random faults. SKYLEASE_REGISTRY_FIRST_SEED and
-// SKYLEASE_REGISTRY_SEED_COUNT select the seeds. See docs/registry.md.
+// SKYLEASE_REGISTRY_SEED_COUNT select the seeds. See journal/registry-customers.md.
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>

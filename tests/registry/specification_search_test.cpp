@@ -1,5 +1,5 @@
 // Random changes of the specification during random faults. SKYLEASE_REGISTRY_FIRST_SEED and
-// SKYLEASE_REGISTRY_SEED_COUNT select the seeds. See docs/specification.md.
+// SKYLEASE_REGISTRY_SEED_COUNT select the seeds. See journal/specification.md.
 #include <gmock/gmock.h>
 
 #include <ranges>

@@ -6,7 +6,7 @@
 namespace skylease::checker {
 namespace {
 
-/// docs/backhaul.md defines visibility by these two.
+/// docs/network-model.md defines visibility by these two.
 constexpr Epoch interval_epochs = 64;
 constexpr double min_elevation_deg = 10;
 

@@ -1,4 +1,4 @@
-// Which instance of a host with standbys served when. See docs/takeover.md.
+// Which instance of a host with standbys served when. See journal/takeover.md.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// A user's service terms over time. docs/report.md defines when a change applies.
+// A user's service terms over time. docs/checker-rules.md defines when a change applies.
 #pragma once
 
 #include <optional>

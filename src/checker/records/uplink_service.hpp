@@ -1,4 +1,4 @@
-// What a user's working grants carry on the uplink. See docs/uplink.md.
+// What a user's working grants carry on the uplink. See journal/uplink.md.
 #pragma once
 
 #include "checker/records/user_timeline.hpp"

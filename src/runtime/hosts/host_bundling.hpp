@@ -1,4 +1,4 @@
-// Routes the datagrams between this machine and the others through bundles. See docs/scaling.md.
+// Routes the datagrams between this machine and the others through bundles. See docs/machines.md.
 #pragma once
 
 #include <atomic>

@@ -1,5 +1,5 @@
 // Encrypted calls between launchers, over TCP. A connection carries one request and its response.
-// See docs/security.md.
+// See journal/encryption.md.
 #pragma once
 
 #include <asio/ip/tcp.hpp>

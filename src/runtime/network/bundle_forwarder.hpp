@@ -1,4 +1,4 @@
-// Packs the datagrams between two machines into few packets. See docs/scaling.md.
+// Packs the datagrams between two machines into few packets. See docs/machines.md.
 #pragma once
 
 #include <functional>

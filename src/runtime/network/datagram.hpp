@@ -1,4 +1,4 @@
-// The datagram format: header, encrypted payload, nonce, tag. See docs/security.md.
+// The datagram format: header, encrypted payload, nonce, tag. See docs/formats.md.
 #pragma once
 
 #include <cstdint>

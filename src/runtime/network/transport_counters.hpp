@@ -6,7 +6,7 @@
 
 namespace skylease::runtime {
 
-/// Counts of datagrams. docs/security.md describes those of rejected ones.
+/// Counts of datagrams. journal/encryption.md describes those of rejected ones.
 struct TransportCounters {
   std::uint64_t sent = 0;
   std::uint64_t sent_bytes = 0;      ///< Of UDP payload.

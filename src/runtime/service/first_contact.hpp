@@ -1,5 +1,5 @@
 // How a machine with an empty directory finds its cluster from the key file alone, or agrees on the
-// start time of a new one. See docs/specification.md.
+// start time of a new one. See journal/specification.md.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
