@@ -171,6 +171,11 @@ Messages are the versioned datagrams of [raft.proto](../src/raft/raft.proto), wi
 a snapshot when its log exceeds both the last snapshot's size and `snapshot_threshold_kib`; one of over 4 MiB must also halve the file. A slow or full disk delays only that
 member's vote and acknowledgement, so a leader commits on its followers' disks.
 
+### Verification of the log
+
+`FaultSearchTest` checks the invariants under random overlapping faults, then heals the group and requires progress. `SKYLEASE_RAFT_FIRST_SEED` and `SKYLEASE_RAFT_SEED_COUNT` select the seeds.
+The Spin models in `specs/` model the rules, not the code, and check only safety, exhaustively within small bounds. `specs/verify recovery` runs one. For each `WEAKEN_` variant, which removes a rule, Spin must find a counterexample.
+
 ### Damaged logs
 
 A starting member keeps the records before the first invalid one and fetches the rest from the leader. Damage to the last appended record

@@ -633,7 +633,7 @@ paths:
   /v1/access-nodes/{access_node}/beams/{beam}:
     parameters:
       - {name: access_node, in: path, required: true, schema: {type: integer, minimum: 0}}
-      - {name: beam, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 15}}
+      - {name: beam, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 63}}
     get:
       operationId: getBeam
       summary: The granted unit ranges of one beam in its last grant map
