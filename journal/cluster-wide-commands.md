@@ -33,3 +33,19 @@ A backup that lacks a majority because machines are down is still written, since
 
 OpenSSL is in the module that only the launcher loads. The certificate is followed by a thread of its own, because restarting a launcher restarts its nodes, and a read on the I/O thread
 could hang with a disk. `Client.from_directory` pins the leaf certificate instead of checking a name: `api.json` has the bound address, which a certificate rarely names.
+
+## Drain, restart and replace
+
+These acted on the local nodes only, and named the machines on which to repeat the command.
+
+| Option | Outcome |
+|---|---|
+| A `get_next_action` in the registry's leader | Not built. It would outlive the operator's process, but `replace` and `restart` are needed most while the registry has no quorum |
+| Send each changing request to the node's launcher, and read the state locally | Only a node's own launcher knows whether it is dead or paused, so every procedure would need two views |
+| **Run the unchanged procedure for one machine after another, with all requests forwarded** | Chosen. It is what the operator did by hand |
+
+The other launcher holds its machine's operation lock for the command, as a lease of 20 s that each request renews. A request without the lease is rejected, so a command that was
+paused or cut off cannot act later, or after that launcher has restarted. A forwarded restart can arrive up to 10 s after its quorum check, in addition to the local limit of 2 s.
+
+An unreachable machine is skipped and named, as for `fault`. Two commands on different machines with different targets can still run at once; each repeats its quorum check before a restart.
+`recover` stays local, because it must start on all machines at the same time.

@@ -4,6 +4,7 @@
 #include "cli/commands.hpp"
 #include "cli/operator_options.hpp"
 #include "operations/cluster_faults.hpp"
+#include "operations/host_procedures.hpp"
 #include "operations/maintenance.hpp"
 #include "operations/replicas.hpp"
 #include "runtime/launcher/progress_printer.hpp"
@@ -24,22 +25,19 @@ struct Arguments : OperatorOptions {
   bool accepts_data_loss = false;
 };
 
-void print_nodes(const Arguments& arguments, const char* outcome, const Nodes& nodes) {
-  arguments.print_result(
-      {{outcome, list_names(nodes)}},
-      fmt::format("{} {}\n", outcome, nodes.empty() ? "no node" : describe_nodes(nodes)));
+/// Throws afterwards if a machine was unreachable.
+void print_host_result(const Arguments& arguments, nlohmann::ordered_json result,
+                       const std::string& text, const HostErrors& host_errors) {
+  if (!host_errors.empty()) result["unreachable_hosts"] = host_errors;
+  arguments.print_result(result, text);
+  if (!host_errors.empty()) throw std::runtime_error(describe_host_errors(host_errors));
 }
 
-/// Lets an operator run one command line on every host.
-Nodes select_local_nodes(const ClusterClient& client, const SelectorList& selectors) {
-  const Nodes nodes = client.select_nodes(selectors);
-  if (nodes.empty()) return {};
-  const Nodes remote = filter_nodes(nodes, std::not_fn(&NodeState::is_local));
-  const std::string notice =
-      fmt::format("run the command on the hosts of {}", describe_nodes(remote));
-  if (remote.size() == nodes.size()) throw InputError(notice);
-  if (!remote.empty()) fmt::print(stderr, "{} too\n", notice);
-  return filter_nodes(nodes, &NodeState::is_local);
+void print_outcome(const Arguments& arguments, const char* verb, const ProcedureOutcome& outcome) {
+  const auto& [nodes, host_errors] = outcome;
+  print_host_result(arguments, {{verb, list_names(nodes)}},
+                    fmt::format("{} {}\n", verb, nodes.empty() ? "no node" : describe_nodes(nodes)),
+                    host_errors);
 }
 
 void run_fault(const Arguments& arguments, ClusterClient& client) {
@@ -59,42 +57,41 @@ void run_fault(const Arguments& arguments, ClusterClient& client) {
     text = fmt::format("{} at {:.2f} s{}{}\n", arguments.action, time_s, nodes.empty() ? "" : ": ",
                        fmt::join(nodes, ", "));
   }
-  if (!host_errors.empty()) result["unreachable_hosts"] = host_errors;
-  arguments.print_result(result, text);
-  if (!host_errors.empty()) throw std::runtime_error(describe_host_errors(host_errors));
+  print_host_result(arguments, std::move(result), text, host_errors);
 }
 
 void run_drain(const Arguments& arguments, ClusterClient& client) {
   client.lock_operations();
-  const Nodes nodes = select_local_nodes(client, arguments.selectors);
-  if (arguments.undoes_drain) {
-    client.set_draining(nodes, false);
-  } else {
-    drain_nodes(client, nodes);
-  }
-  print_nodes(arguments, arguments.undoes_drain ? "undrained" : "drained", nodes);
+  const Nodes nodes = client.select_nodes(arguments.selectors);
+  if (!arguments.undoes_drain)
+    return print_outcome(arguments, "drained", drain_on_hosts(client, nodes));
+  print_outcome(arguments, "undrained", end_drains_on_hosts(client, nodes));
 }
 
 void run_restart(const Arguments& arguments, ClusterClient& client) {
   client.lock_operations();
   const Nodes nodes = filter_nodes(
-      select_local_nodes(client, arguments.selectors),
+      client.select_nodes(arguments.selectors),
       [](const NodeState& node) { return node.get_address().role != Role::terminal_host; });
-  run_rolling_restart(client, nodes, arguments.max_busy_count);
-  print_nodes(arguments, "restarted", nodes);
+  const auto restart_part = [&](const ClusterClient& host_client, const Nodes& part) {
+    run_rolling_restart(host_client, part, arguments.max_busy_count);
+  };
+  print_outcome(arguments, "restarted", run_on_hosts(client, nodes, restart_part));
 }
 
 void run_replace(const Arguments& arguments, ClusterClient& client) {
   client.lock_operations();
-  const Nodes nodes = select_local_nodes(client, arguments.selectors);
+  const Nodes nodes = client.select_nodes(arguments.selectors);
   for (const NodeState& node : nodes) {
     if (is_replica(node.get_address().role)) continue;
     throw InputError(fmt::format(
         "{} is not a controller or registry replica, and has no disk; use `skylease restart`",
         node.name));
   }
-  restart_replicas(client, nodes, RestartDisk::empty);
-  print_nodes(arguments, "replaced", nodes);
+  const auto replace_part = [](const ClusterClient& host_client, const Nodes& part) {
+    restart_replicas(host_client, part, RestartDisk::empty);
+  };
+  print_outcome(arguments, "replaced", run_on_hosts(client, nodes, replace_part));
 }
 
 void run_recover(const Arguments& arguments, ClusterClient& client) {

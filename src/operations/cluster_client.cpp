@@ -2,14 +2,18 @@
 
 #include <fmt/format.h>
 
+#include <boost/uuid/random_generator.hpp>
+#include <boost/uuid/uuid_io.hpp>
 #include <nlohmann/json.hpp>
 #include <thread>
 
 #include "core/errors.hpp"
 #include "history/segments.hpp"
+#include "operations/host_requests.hpp"
 #include "runtime/directories/state_directory.hpp"
 #include "runtime/launcher/progress_printer.hpp"
 #include "runtime/node_key.hpp"
+#include "runtime/service/operation_lease.hpp"
 #include "runtime/service/operator_socket.hpp"
 
 namespace skylease {
@@ -34,6 +38,7 @@ using runtime::send_operator_request;
 
 constexpr Duration poll_interval = 100ms;
 constexpr Duration progress_interval = 3s;
+constexpr Duration host_request_timeout = 10s;
 
 json list_keys(std::span<const NodeState> nodes) {
   json keys = json::array();
@@ -41,7 +46,53 @@ json list_keys(std::span<const NodeState> nodes) {
   return keys;
 }
 
-ClusterState describe_cluster(const std::filesystem::path& directory, json selection) {
+}  // namespace
+
+/// An operation on another machine, whose launcher holds the lock for it.
+class ClusterClient::RemoteOperation {
+ public:
+  RemoteOperation(std::filesystem::path directory, std::string host_name)
+      : directory_(std::move(directory)), host_name_(std::move(host_name)) {}
+  RemoteOperation(const RemoteOperation&) = delete;
+  RemoteOperation& operator=(const RemoteOperation&) = delete;
+
+  ~RemoteOperation() {
+    try {
+      if (is_locked_) send_request({{"command", "unlock_operations"}});
+    } catch (const std::exception&) {
+      // The lock expires.
+    }
+  }
+
+  void lock() {
+    send_request({{"command", "lock_operations"}});
+    is_locked_ = true;
+  }
+
+  json send_request(json request) const {
+    request["operation"] = id_;
+    return send_host_request(directory_, host_name_, std::move(request), host_request_timeout);
+  }
+
+ private:
+  std::filesystem::path directory_;
+  std::string host_name_;
+  std::string id_ = boost::uuids::to_string(boost::uuids::random_generator()());
+  bool is_locked_ = false;
+};
+
+ClusterClient ClusterClient::make_host_client(std::string host_name) const {
+  ClusterClient client(directory_, timeout_);
+  client.remote_ = std::make_shared<RemoteOperation>(directory_, std::move(host_name));
+  return client;
+}
+
+json ClusterClient::send_request(json request) const {
+  return remote_ ? remote_->send_request(std::move(request))
+                 : send_operator_request(directory_, std::move(request));
+}
+
+ClusterState ClusterClient::describe_cluster(json selection) const {
   selection["command"] = "describe";
   selection["metrics"] = {"active_gateway",
                           "admitted_users",
@@ -74,10 +125,8 @@ ClusterState describe_cluster(const std::filesystem::path& directory, json selec
                           "term",
                           "users_without_row",
                           "voting"};
-  return send_operator_request(directory, std::move(selection));
+  return send_request(std::move(selection));
 }
-
-}  // namespace
 
 NodeAddress NodeState::get_address() const { return runtime::parse_node_key(key).value(); }
 
@@ -121,38 +170,33 @@ std::string describe_nodes(std::span<const NodeState> nodes) {
 }
 
 void ClusterClient::lock_operations() {
+  if (remote_) return remote_->lock();
   get_time();  // Reports a directory without a cluster before a file is created in it.
-  lock_ = runtime::try_lock_file(directory_ / runtime::operation_lock_name);
-  if (lock_.get() < 0) {
-    throw InputError(
-        fmt::format("--state {}: another operation is in progress", directory_.string()));
-  }
+  lock_ = runtime::lock_operations(directory_);
 }
 
-ClusterState ClusterClient::query_cluster() const { return describe_cluster(directory_, {}); }
+ClusterState ClusterClient::query_cluster() const { return describe_cluster(json::object()); }
 
 Nodes ClusterClient::select_nodes(const SelectorList& selectors) const {
-  return describe_cluster(directory_, {{"selectors", selectors}}).nodes;
+  return describe_cluster({{"selectors", selectors}}).nodes;
 }
 
 Nodes ClusterClient::refresh_nodes(std::span<const NodeState> nodes) const {
-  return describe_cluster(directory_, {{"keys", list_keys(nodes)}}).nodes;
+  return describe_cluster({{"keys", list_keys(nodes)}}).nodes;
 }
 
 Time ClusterClient::get_time() const {
-  return from_seconds(describe_cluster(directory_, {{"keys", json::array()}}).time_s);
+  return from_seconds(describe_cluster({{"keys", json::array()}}).time_s);
 }
 
 Scenario ClusterClient::read_scenario() const {
-  return deserialize_scenario(
-      send_operator_request(directory_, {{"command", "describe_scenario"}}).get<std::string>());
+  return deserialize_scenario(send_request({{"command", "describe_scenario"}}).get<std::string>());
 }
 
 Network ClusterClient::read_network() const { return Deployment(read_scenario()).network; }
 
 void ClusterClient::set_draining(std::span<const NodeState> nodes, bool is_draining) const {
-  send_operator_request(
-      directory_, {{"command", is_draining ? "drain" : "end_drains"}, {"keys", list_keys(nodes)}});
+  send_request({{"command", is_draining ? "drain" : "end_drains"}, {"keys", list_keys(nodes)}});
 }
 
 void ClusterClient::restart_nodes(std::span<const NodeState> nodes, RestartDisk disk,
@@ -162,15 +206,14 @@ void ClusterClient::restart_nodes(std::span<const NodeState> nodes, RestartDisk 
                         {"erases_disk", disk == RestartDisk::empty}};
   wait_for([&]() -> std::optional<std::string> {
     check_preconditions();
-    if (send_operator_request(directory_, request) != json(false)) return std::nullopt;
+    if (send_request(request) != json(false)) return std::nullopt;
     return fmt::format("the disk of the state directory or of {} does not respond",
                        describe_nodes(nodes));
   });
 }
 
 void ClusterClient::delete_replaced_disks(std::span<const NodeState> replicas) const {
-  send_operator_request(directory_,
-                        {{"command", "delete_replaced_disks"}, {"keys", list_keys(replicas)}});
+  send_request({{"command", "delete_replaced_disks"}, {"keys", list_keys(replicas)}});
 }
 
 void ClusterClient::force_recovery(GroupId group, std::span<const NodeState> replicas,
@@ -180,18 +223,18 @@ void ClusterClient::force_recovery(GroupId group, std::span<const NodeState> rep
                   {"is_voting", is_voting},
                   {"members", members}};
   if (group) request["region"] = *group;
-  send_operator_request(directory_, request);
+  send_request(request);
 }
 
 void ClusterClient::retire_replicas(std::span<const NodeState> replicas) const {
-  send_operator_request(directory_, {{"command", "retire"}, {"keys", list_keys(replicas)}});
+  send_request({{"command", "retire"}, {"keys", list_keys(replicas)}});
 }
 
 std::vector<std::string> ClusterClient::rotate_keys() const {
-  send_operator_request(directory_, {{"command", "rotate_keys"}});
+  send_request({{"command", "rotate_keys"}});
   ClusterState cluster;
   wait_for([&]() -> std::optional<std::string> {
-    cluster = describe_cluster(directory_, {{"keys", json::array()}});
+    cluster = describe_cluster({{"keys", json::array()}});
     if (cluster.is_rotating_keys && cluster.hosts_without_new_key.empty())
       return "the nodes are changing keys, which needs the registry and all machines";
     return std::nullopt;
@@ -200,13 +243,13 @@ std::vector<std::string> ClusterClient::rotate_keys() const {
 }
 
 std::string ClusterClient::rotate_token(bool is_read_only, Duration grace_period) const {
-  return send_operator_request(directory_, {{"command", "rotate_token"},
-                                            {"is_read_only", is_read_only},
-                                            {"grace_s", to_seconds(grace_period)}});
+  return send_request({{"command", "rotate_token"},
+                       {"is_read_only", is_read_only},
+                       {"grace_s", to_seconds(grace_period)}});
 }
 
 void ClusterClient::stop_cluster() const {
-  send_operator_request(directory_, {{"command", "stop"}});
+  send_request({{"command", "stop"}});
   wait_for([this]() -> std::optional<std::string> {
     if (runtime::is_launcher_running(directory_)) return "the nodes are stopping";
     return std::nullopt;

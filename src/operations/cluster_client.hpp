@@ -3,6 +3,8 @@
 
 #include <filesystem>
 #include <functional>
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <span>
 #include <string>
@@ -80,6 +82,9 @@ class ClusterClient {
       : directory_(std::move(state_directory)), timeout_(timeout) {}
 
   const std::filesystem::path& get_directory() const { return directory_; }
+  /// Returns a client whose requests go to the launcher of another machine, through the local one.
+  /// Its first call must be `lock_operations`.
+  ClusterClient make_host_client(std::string host_name) const;
   /// Until the client is destroyed, makes this call throw InputError in other processes.
   void lock_operations();
 
@@ -116,9 +121,15 @@ class ClusterClient {
   void wait_for(const std::function<std::optional<std::string>()>& find_blocker) const;
 
  private:
+  class RemoteOperation;
+
+  nlohmann::json send_request(nlohmann::json request) const;
+  ClusterState describe_cluster(nlohmann::json selection) const;
+
   std::filesystem::path directory_;
   Duration timeout_;
   runtime::FileDescriptor lock_;
+  std::shared_ptr<RemoteOperation> remote_;  ///< Null for the local launcher.
 };
 
 /// Makes the running clusters among `directories` complete their current history segment. Returns

@@ -63,11 +63,6 @@ std::optional<std::string> find_dependency(const ClusterClient& client, const No
   return find_gateway_user(client, filter_nodes(running, Role::gateway));
 }
 
-Nodes list_undrained_nodes(const Nodes& nodes) {
-  return filter_nodes(
-      nodes, [](const NodeState& node) { return std::ranges::count(node.faults, "drain") == 0; });
-}
-
 /// Calls `action`, and ends the drains of `nodes` if it throws.
 void undo_drains_on_error(const ClusterClient& client, const Nodes& nodes,
                           const std::function<void()>& action) {
@@ -119,6 +114,11 @@ void drain_and_wait(const ClusterClient& client, const Nodes& nodes, DrainedVote
 }
 
 }  // namespace
+
+Nodes list_undrained_nodes(const Nodes& nodes) {
+  return filter_nodes(
+      nodes, [](const NodeState& node) { return std::ranges::count(node.faults, "drain") == 0; });
+}
 
 void drain_nodes(const ClusterClient& client, const Nodes& nodes) {
   drain_and_wait(client, nodes, DrainedVoters::excluded);

@@ -5,6 +5,8 @@
 
 namespace skylease::operations {
 
+Nodes list_undrained_nodes(const Nodes& nodes);
+
 /// Returns once no user, access node or region depends on `nodes`. If that does not happen within
 /// the timeout, it undoes the drains that it began and throws.
 void drain_nodes(const ClusterClient& client, const Nodes& nodes);

@@ -88,8 +88,8 @@ def test_hosts_operate_a_month_after_time_zero(make_hosts, tmp_path):
     recover_groups(hosts, "abc")
     edge.wait_until_healthy()
 
-    assert "on the hosts of gateway:b" in edge.read_error("restart", "gateway:b")
-    assert len(hosts["a"].run_command("restart", "*")["restarted"]) == 4
+    assert edge.run_command("restart", "gateway:b") == {"restarted": ["gateway:b"]}
+    assert len(hosts["a"].run_command("restart", "host:a")["restarted"]) == 4
     gateways = tmp_path / "gateways.csv"
     gateways.write_text("name,zone,lat,lon\nd,b,1,11\n")
     epoch = edge.get_status()["epoch"] + 3000

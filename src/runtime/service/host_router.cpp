@@ -11,8 +11,9 @@ namespace skylease::runtime {
 using Json = nlohmann::json;
 
 HostRouter::HostRouter(asio::io_context& io, const Deployment& deployment,
-                       const MachineSetup& setup, OperatorSocket& socket)
-    : io_(io), deployment_(deployment), setup_(setup) {
+                       const MachineSetup& setup, OperatorSocket& socket,
+                       const std::filesystem::path& state_directory)
+    : io_(io), deployment_(deployment), setup_(setup), lease_(io, state_directory) {
   if (!setup.host) return;
   server_.emplace(
       io, setup.host->launcher_endpoints[setup.host->host_index],
@@ -36,12 +37,27 @@ Json HostRouter::list_hosts() const {
   return hosts;
 }
 
+bool HostRouter::try_handle_lease(const Json& request, const OperatorSocket::Responder& respond) {
+  if (!request.contains("operation")) return false;
+  const std::string operation_id = request["operation"];
+  if (request["command"] == "lock_operations") {
+    lease_.acquire(operation_id);
+  } else if (request["command"] == "unlock_operations") {
+    lease_.release(operation_id);
+  } else {
+    lease_.renew(operation_id);
+    return false;
+  }
+  respond([] { return Json(); });
+  return true;
+}
+
 bool HostRouter::try_route_request(const Json& request, const OperatorSocket::Responder& respond) {
   if (request.at("command") == "list_hosts") {
     respond([this] { return list_hosts(); });
     return true;
   }
-  if (!setup_.host || !request.contains("host")) return false;
+  if (!setup_.host || !request.contains("host")) return try_handle_lease(request, respond);
   const std::string name = request["host"];
   const std::vector<HostSpec>& hosts = deployment_.scenario.hosts;
   const std::size_t index = std::ranges::find(hosts, name, &HostSpec::name) - hosts.begin();

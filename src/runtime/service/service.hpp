@@ -100,7 +100,7 @@ class Service : private LauncherBase {
   const LaunchOptions& options_;
   StateDirectory& state_;
   OperatorSocket socket_;
-  HostRouter router_{io_, deployment_, setup_, socket_};
+  HostRouter router_{io_, deployment_, setup_, socket_, directory_.get_root()};
   SnapshotServer snapshots_{io_, deployment_, directory_.get_root()};
   bool is_stop_requested_ = false;
   AnswerGatherer gatherer_{io_, supervisor_, observer_};
