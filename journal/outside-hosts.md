@@ -21,7 +21,21 @@ Measured with the example, built from the package, on the loopback interface: a 
 
 - A map stream belongs to a host, so an enrolment needs a whole customer host, and adding one needs a full stop.
 - The extra hop spends the maps' lead of 30 ms. A distant program would need nodes to advance its maps alone; they can only advance all.
-- The relay does not count a user's floors across nodes, because a terminal cannot release one at a dead node.
+- Each of a user's `max_links` floors can carry its whole minimum, and its best-effort shares and first units are not counted.
+
+## Floors across nodes
+
+An access node tests a claim against the token alone, so a program could hold its minimum on every node in view. Dropping claims beyond `max_links` fails, because a terminal claims before it releases, and cannot release at a dead node.
+
+| Option | Result |
+|---|---|
+| Drop a claim while the user has twice `max_links` | A refused claim would block the next step of an honest search, and the program could keep twice its limit for good. Not built |
+| Count by the program's releases | It can make a node ignore one, by an old time or a malformed row. Not built |
+| Pass every claim, and release the excess in the user's name | Chosen |
+
+`FloorLimiter` counts the claims of the last 0.4 s and the confirmed floors in the copy's maps, without failed nodes. A claim beyond twice `max_links` releases another floor: one that the program has released, then one that no map shows, then the oldest.
+While the maps show over `max_links`, the user spends a budget of 2 s, which returns at a quarter of that speed. Without budget, the limit is `max_links`. A release has the highest time that the relay has sent to its node, so the node neither ignores it nor the program's next request.
+`skylease_terminal_host_outside_floor_releases_total` counts them. `OutsideRelayTest` has a greedy program and an honest one.
 
 ## The resulting design
 
@@ -37,9 +51,10 @@ The program follows a [takeover](../docs/machines.md#takeover) by itself. `skyle
 | Users | Removes the rows of users that have no admission on this host, and all requests |
 | Ranks | Puts in its copy's token, entry epoch and weight |
 | Position | Puts in that of the API, and removes claims at nodes that are out of view |
+| Link limit | [Releases](#floors-across-nodes) floors beyond `max_links` |
 | Rate | Passes 5,000 datagrams per second, after a burst of 2,000 |
 
-The program's demand and loss are taken as stated; records count a demand that it sets itself as downlink, and ignore it while the API sets `uplink_demand_bps`. It can claim its own minimum on more nodes in view than `max_links`.
+The program's demand and loss are taken as stated; records count a demand that it sets itself as downlink, and ignore it while the API sets `uplink_demand_bps`.
 
 A [datagram](../src/terminal_transport/outside_channel.cpp) is encrypted with XChaCha20-Poly1305. Both ends draw an identifier at their start and count their datagrams, so none can be replayed, and an overtaken one is lost.
 The relay sends only to the enrolled address. The registry's log, the hosts' logs and backups hold the key.

@@ -134,6 +134,9 @@ class TerminalGroup : public Node {
   void forward_message(AccessNodeId node, const wire::Message& message) {
     sender_.forward_message(node, message);
   }
+  bool has_node_failed(AccessNodeId node, Epoch epoch) const {
+    return nodes_.get_node(node).has_failed(epoch);
+  }
 
   /// Records the held links and grants as if the recording ended here, and changes no state.
   void record_closing_rows();

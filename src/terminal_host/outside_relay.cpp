@@ -60,7 +60,9 @@ void OutsideRelay::set_connected(bool is_connected) {
 void OutsideRelay::handle_timer() {
   endpoint_.handle_timer();
   if (environment_.context.get_time() >= contact_time_ + contact_timeout) set_connected(false);
-  if (is_connected_) environment_.terminals.advance_report_version();
+  if (!is_connected_) return;
+  environment_.terminals.advance_report_version();
+  floor_limiter_.release_lasting_excess(environment_.context.get_time());
 }
 
 void OutsideRelay::send_datagram(terminal::OutsideDatagram datagram) {
@@ -103,8 +105,13 @@ bool OutsideRelay::dispatch_datagram(const terminal::OutsideDatagram& datagram) 
   if (!is_connected_) return true;
   const auto node = to_id<AccessNodeId>(datagram.channel);
   const std::optional<wire::Message> message = filter_.filter_message(node, datagram.payload, now);
-  if (message) environment_.terminals.forward_message(node, *message);
-  return message.has_value();
+  if (!message) return false;
+  if (const wire::ClaimRequest& request = message->claim_request(); request.claims_size() > 0) {
+    floor_limiter_.handle_claims(node, decode_rows<Claim>(request.claims()).value(),
+                                 Time(request.sent_us()), now);
+  }
+  environment_.terminals.forward_message(node, *message);
+  return true;
 }
 
 /// A replayed hello changes nothing, and its answer goes to the enrolled address.
@@ -151,6 +158,7 @@ void OutsideRelay::answer_poll(const rpc::Ticket& ticket, const std::string& req
 void OutsideRelay::add_metrics(Metrics& metrics) const {
   metrics["outside_host_connected"] = is_connected_;
   metrics["outside_rejections_total"] = static_cast<double>(rejected_count_);
+  metrics["outside_floor_releases_total"] = static_cast<double>(floor_limiter_.get_release_count());
 }
 
 }  // namespace skylease::terminal_host

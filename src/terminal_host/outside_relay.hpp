@@ -4,6 +4,7 @@
 
 #include "core/token_bucket.hpp"
 #include "rpc/endpoint.hpp"
+#include "terminal_host/floor_limiter.hpp"
 #include "terminal_host/outside_filter.hpp"
 #include "terminal_transport/outside_channel.hpp"
 
@@ -51,6 +52,7 @@ class OutsideRelay {
   wire::HostEnrolment enrolment_;
   terminal::EnrolmentKey key_{};
   OutsideFilter filter_;
+  FloorLimiter floor_limiter_{environment_.terminals};
   terminal::MemoryContext call_context_;
   rpc::Endpoint endpoint_;
   TokenBucket datagram_tokens_;

@@ -1,6 +1,8 @@
 // A scripted outside host, which has the key and breaks the rules.
 #include "terminal_host/outside_relay.hpp"
 
+#include <set>
+
 #include "core/outside_datagrams.hpp"
 #include "terminal/group_fixture.hpp"
 #include "terminal_transport/outside_channel.pb.h"
@@ -21,9 +23,10 @@ class OutsideRelayTest : public GroupFixture {
     radio.observation.crossing_epoch = 70;
     group.manage_admission(user);
     group.set_request_forwarder([](const ForwardedRequest&) {});
-    group.assign_decision(
-        RegionId{0},
-        {.user = user, .sequence = 2, .terms = {.min_rate_bps = 64'000}, .token = token});
+    group.assign_decision(RegionId{0}, {.user = user,
+                                        .sequence = 2,
+                                        .terms = {.min_rate_bps = 64'000, .max_links = 1},
+                                        .token = token});
     run_until(context.now + epoch_duration);
     wire::HostEnrolment enrolment;
     enrolment.set_key(key.data(), key.size());
@@ -46,6 +49,10 @@ class OutsideRelayTest : public GroupFixture {
                              relay_context.messages.back().payload.substr(sizeof(OutsideEndpoint)))
                    .value()
                    .sender_id;
+    send_poll();
+  }
+
+  void send_poll() {
     MemoryContext calls([this] { return context.now; },
                         [this](const Envelope&, std::string_view payload) {
                           relay->handle_datagram(seal_message(call_channel, std::string(payload)));
@@ -79,6 +86,48 @@ class OutsideRelayTest : public GroupFixture {
     return message;
   }
 
+  /// Sends `claims`, each to its node, and applies all that the relay sends to `floor_nodes`.
+  void relay_claims(const std::vector<std::pair<int, Claim>>& claims) {
+    relay_context.now = context.now;
+    context.messages.clear();
+    for (const auto& [node_index, each] : claims)
+      relay->handle_datagram(seal_message(node_index, make_claim(each).SerializeAsString()));
+    apply_sent_claims();
+  }
+
+  void apply_sent_claims() {
+    for (const SentMessage& sent : std::exchange(context.messages, {})) {
+      const DecodedMessage decoded = decode_message(sent);
+      for (const Claim& each : decoded.claims) {
+        if (each.is_release()) floor_nodes.erase(to_index(decoded.node));
+        if (each.is_minimum()) floor_nodes.insert(to_index(decoded.node));
+      }
+    }
+  }
+
+  /// Sends maps that show `floor_nodes`, and runs the relay's timer.
+  void run_epoch() {
+    const Epoch epoch = get_last_mapped_epoch(context.now) + 1;
+    for (int node_index = 0; node_index < node_count; ++node_index) {
+      if (node_index == failed_node) continue;
+      MapContent content;
+      const bool has_floor = floor_nodes.contains(node_index);
+      if (std::exchange(is_mapped[node_index], has_floor) != has_floor) {
+        if (has_floor) content.grants = {make_claimed_grant(claim)};
+        if (!has_floor) content.removed_users = {user};
+      }
+      send_map(node_index, epoch, content);
+    }
+    run_until(get_epoch_start(epoch) + 1ms);
+    relay_context.now = context.now;
+    send_poll();
+    relay->handle_timer();
+    apply_sent_claims();
+  }
+
+  std::set<int> floor_nodes;
+  std::array<bool, node_count> is_mapped{};
+  std::optional<int> failed_node;
   const AdmissionToken token{user, 2, 64'000, 5, 9000, 0, 42};
   const Claim claim{.user = user,
                     .kind = ClaimKind::minimum,
@@ -112,6 +161,46 @@ TEST_F(OutsideRelayTest, ClaimsOfOtherUsersAndAtDistantNodesAreRemoved) {
   EXPECT_TRUE(relay_message(make_claim(foreign)).value().claim_request().claims().empty());
   radio.candidates = {AccessNodeId{0}};
   EXPECT_TRUE(relay_message(make_claim(claim)).value().claim_request().claims().empty());
+}
+
+TEST_F(OutsideRelayTest, FloorsBeyondTheLinkLimitAreReleased) {
+  int excess_epoch_count = 0;
+  for (int count = 0; count < 200; ++count) {
+    relay_claims({{0, claim}, {1, claim}, {2, claim}, {3, claim}});
+    ASSERT_LE(floor_nodes.size(), 2) << count;
+    run_epoch();
+    excess_epoch_count += floor_nodes.size() > 1;
+    ASSERT_TRUE(floor_nodes.contains(3)) << count;
+  }
+  EXPECT_LE(excess_epoch_count, 20 + 200 / 5);
+}
+
+TEST_F(OutsideRelayTest, SecondFloorThatTheProgramKeepsEndsAfterTwoSeconds) {
+  relay_claims({{0, claim}});
+  for (int count = 0; count < 50; ++count) run_epoch();
+  relay_claims({{1, claim}});
+  for (int count = 0; count < 15; ++count) run_epoch();
+  EXPECT_THAT(floor_nodes, testing::ElementsAre(0, 1));
+  for (int count = 0; count < 7; ++count) run_epoch();
+  EXPECT_THAT(floor_nodes, testing::ElementsAre(1));
+}
+
+TEST_F(OutsideRelayTest, HandoversRefusedClaimsAndAFailedNodeCostNoWorkingFloor) {
+  relay_claims({{0, claim}});
+  run_epoch();
+  failed_node = 0;
+  int node_index = 1;
+  relay_claims({{node_index, claim}});
+  for (int handover = 0; handover < 10; ++handover) {
+    for (int count = 0; count < 30; ++count) run_epoch();
+    const int next_index = node_index == 1 ? 2 : 1;
+    relay_claims({{3, claim}});
+    floor_nodes.erase(3);  // The node has refused the claim.
+    relay_claims({{next_index, claim}});
+    for (int count = 0; count < 4; ++count) run_epoch();
+    ASSERT_THAT(floor_nodes, testing::IsSupersetOf({1, 2})) << handover;
+    relay_claims({{std::exchange(node_index, next_index), {.user = user}}});
+  }
 }
 
 TEST_F(OutsideRelayTest, ClockOfTheProgramReachesNoAccessNode) {
