@@ -32,6 +32,7 @@ wire::UserSnapshot describe_row(const wire::Customer& row, Time now) {
   wire::UserSnapshot snapshot = describe_absent_user(row.user(), now);
   snapshot.set_state(get_state_name(row));
   snapshot.set_revision(row.revision());
+  if (has_request_in_flight(row)) snapshot.set_pending_generation(row.generation());
   snapshot.set_name(row.name());
   snapshot.set_fleet(row.fleet());
   snapshot.set_terminal_type_number(row.terminal_type_number());
@@ -63,10 +64,18 @@ bool can_have_live_state(const wire::UserSnapshot& snapshot) {
 void add_live_state(const wire::UserSnapshot& live, wire::UserSnapshot& snapshot) {
   if (live.revision() == snapshot.revision() && live.state() != absent_state) {
     snapshot = live;
-    return snapshot.clear_is_stale();
+    return snapshot.set_is_stale(live.has_radio_decision());
   }
   *snapshot.mutable_links() = live.links();
   snapshot.set_uplink_rate_bps(live.uplink_rate_bps());
+  // A change that leaves the request in flight must not hide what a read has shown.
+  if (snapshot.state() == requesting_state && live.has_radio_decision() &&
+      live.pending_generation() == snapshot.pending_generation()) {
+    snapshot.set_state(admitted_state);
+    snapshot.set_is_changing(!are_terms_equal(snapshot.terms(), live.terms()));
+    *snapshot.mutable_terms() = live.terms();
+    snapshot.set_is_stale(true);
+  }
   if (snapshot.state() != admitted_state ||
       (live.state() != admitted_state && live.state() != suspended_state)) {
     return;

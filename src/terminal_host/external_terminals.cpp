@@ -141,7 +141,9 @@ void ExternalTerminals::apply_row(Customer row) {
   if (previous) {
     apply_release(row);
     track_move(*previous, row);
-    if (row.repeat_count() != previous->repeat_count() && is_request_overdue(user)) {
+    // An overdue request that has its region's acknowledgement shows as admitted, and must stay so.
+    if (row.repeat_count() != previous->repeat_count() && is_request_overdue(user) &&
+        !has_decision(user)) {
       overdue_times_.erase(user);
       start_request_timeout(user);
     }

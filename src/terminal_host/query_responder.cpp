@@ -67,7 +67,8 @@ wire::HostAnswer QueryResponder::answer_query(const wire::HostQuery& query) {
   const bool is_stale = needs_lease(query) && context_.get_time() >= registry_->get_lease_end();
   wire::HostAnswer answer = read_state(query);
   answer.set_is_stale(is_stale);
-  for (wire::UserSnapshot& snapshot : *answer.mutable_snapshots()) snapshot.set_is_stale(is_stale);
+  for (wire::UserSnapshot& snapshot : *answer.mutable_snapshots())
+    snapshot.set_is_stale(is_stale || snapshot.is_stale());
   return answer;
 }
 

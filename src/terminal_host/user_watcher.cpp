@@ -45,20 +45,26 @@ wire::LinkSnapshot make_link_snapshot(const terminal::Link& link, Time expiry, T
   return snapshot;
 }
 
-/// Returns `row` with the admission that its region has committed and has sent to `terminal`, if
-/// that is of the generation in flight.
-wire::Customer add_radio_decision(wire::Customer row, const terminal::Terminal& terminal) {
+/// Whether the region has committed the generation in flight, and has sent that to `terminal`.
+bool has_radio_decision(const wire::Customer& row, const terminal::Terminal& terminal) {
+  return customer::has_request_in_flight(row) && terminal.admission.sequence == row.generation() &&
+         terminal.is_admitted() && !terminal.admission.is_changing;
+}
+
+/// Requires `has_radio_decision`. The result is stale, because the registry can still state less.
+wire::UserSnapshot describe_radio_decision(wire::Customer row, const terminal::Terminal& terminal,
+                                           Time now) {
   const terminal::AdmissionState& admission = terminal.admission;
-  if (!customer::has_request_in_flight(row) || admission.sequence != row.generation() ||
-      !terminal.is_admitted() || admission.is_changing) {
-    return row;
-  }
   const bool has_later_terms =
       !customer::are_terms_equal(row.desired_terms(), row.requested_terms());
   row.set_phase(has_later_terms ? wire::Customer::CHANGING : wire::Customer::ADMITTED);
   *row.mutable_decision()->mutable_terms() = customer::to_wire_terms(admission.terms);
   row.set_change_refusal(to_index(admission.change_refusal));
-  return row;
+  wire::UserSnapshot snapshot = customer::describe_row(row, now);
+  snapshot.set_pending_generation(row.generation());
+  snapshot.set_has_radio_decision(true);
+  snapshot.set_is_stale(true);
+  return snapshot;
 }
 
 }  // namespace
@@ -101,8 +107,9 @@ wire::UserSnapshot UserWatcher::describe_customer(const wire::Customer& row, Tim
   const auto user = to_id<UserId>(row.user());
   const terminal::Terminal& terminal = terminals_.get_terminal(user);
   const bool is_overdue = external_terminals_.is_request_overdue(user);
-  wire::UserSnapshot snapshot =
-      customer::describe_row(is_overdue ? add_radio_decision(row, terminal) : row, now);
+  wire::UserSnapshot snapshot = is_overdue && has_radio_decision(row, terminal)
+                                    ? describe_radio_decision(row, terminal, now)
+                                    : customer::describe_row(row, now);
   if (snapshot.state() == customer::admitted_state && terminal.is_admitted()) {
     if (terminal.admission.suspended) snapshot.set_state(customer::suspended_state);
     snapshot.set_reason(to_index(terminal.admission.reason));

@@ -70,6 +70,32 @@ TEST_F(RegistryOutageTest, AcknowledgementThatTheRegistryMissedIsShownAndAwaitsN
   EXPECT_EQ(std::count(acknowledgement, events.end(), AdmissionEvent::request), 0);
 }
 
+TEST_F(RegistryOutageTest, AcknowledgementThatTheRegistryLacksStaysShownAndIsMarkedAsStale) {
+  const std::uint32_t user = create_terminal(west, {make_request()});
+  while (find_entry(get_region(west), user) == nullptr) run_for(1ms);
+  command_registry(Operation::kill);
+  run_for(4s);
+  command_nodes(list_replicas(get_region(west)), Operation::pause);
+  command_registry(Operation::restart);
+  run_for(4s);
+  const auto expect_admission = [](const wire::UserSnapshot& snapshot, bool is_stale) {
+    EXPECT_EQ(snapshot.state(), "admitted");
+    EXPECT_EQ(snapshot.terms().min_rate_bps(), 100'000);
+    EXPECT_EQ(snapshot.is_stale(), is_stale);
+  };
+  expect_admission(read_terminal(user).snapshots(0), /*is_stale=*/true);
+  for (const wire::TerminalChange& change :
+       {make_naming("ferry"), make_request(), make_request(200'000), make_request()}) {
+    const wire::UserSnapshot response = change_terminal(user, {change});
+    expect_admission(response, /*is_stale=*/true);
+    EXPECT_EQ(response.is_changing(), change.requested_terms().min_rate_bps() == 200'000);
+    expect_admission(read_terminal(user).snapshots(0), /*is_stale=*/true);
+  }
+  command_nodes(list_replicas(get_region(west)), Operation::resume);
+  run_for(6s);
+  expect_admission(read_terminal(user).snapshots(0), /*is_stale=*/false);
+}
+
 TEST_F(RegistryOutageTest, ReadsAreMarkedAsStale) {
   const std::uint32_t user = create_terminal(west, {make_naming("ferry")});
   EXPECT_FALSE(read_terminal(user).is_stale());

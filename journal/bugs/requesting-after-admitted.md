@@ -1,0 +1,16 @@
+# A response showed `requesting` after a read had shown `admitted`
+
+**Seen** once, without a kept history. The mechanism below was found by reading and reproduces the symptom; that it caused that occurrence is an inference.
+
+**Cause.** If a request is overdue and its terminal has the region's acknowledgement, the host shows it as admitted before the registry has the decision. That state was in no row, so two paths lost it:
+
+- A change's response is the registry's row, and took the host's state only at the same revision. Any change, even of the name, raises the revision.
+- A repeat of the request restarted its timeout, so it was no longer overdue.
+
+The missing invariant is that a current answer shows only what every later current answer can know.
+
+**Fix.** Such a snapshot is marked as stale, and names its generation. A response or a read from the registry with the same generation in flight takes the admission from it. A repeat keeps the timeout of an acknowledged request.
+
+**What remains.** After that stale answer, one without the host, or from a host that has just restarted, can still show `requesting`, and a response can show a change of terms as pending. No answer that is not stale shows an admission that the registry lacks.
+
+**Test.** `AcknowledgementThatTheRegistryLacksStaysShownAndIsMarkedAsStale`.
