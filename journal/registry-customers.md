@@ -78,7 +78,7 @@ Found by reasoning, before the search: a claim of a name waits until its release
 
 One generation is in flight at a time, and later terms wait for its decision. A release supersedes it at once, and needs neither the
 terminal nor its host. A request after a release waits until that is committed. The registry repeats a refused request after the region's retry delay.
-A request without a decision for 2.5 s shows `commit_timeout`, and stays in flight. If its terminal has the region's acknowledgement by then, it shows as admitted.
+A request without a decision for 2.5 s shows `commit_timeout`, and stays in flight. If its terminal has the region's acknowledgement by then, it shows as admitted, and is [marked as stale](bugs/requesting-after-admitted.md).
 
 Moves are committed in the registry too, but regions learn of them from the terminal's reports, and [transfer](ledger.md#transfers) the user by themselves.
 
@@ -124,7 +124,7 @@ the highest one that they know. A host whose cursor is from a discarded history 
 ### Formats
 
 The log has the [file format](consensus.md#damaged-logs) of a region's, with the entries and snapshots of [registry_log.proto](../src/registry/registry_log.proto), format version 1.
-A snapshot has version 2 once the cluster has had a [booking](../docs/bookings.md) or an itinerary.
+An entry with uplink terms, an uplink demand or an enrolment has [version 2](bugs/old-registry-ignores-uplink-terms.md). So has a snapshot once the cluster has had one of those, a [booking](../docs/bookings.md) or an itinerary.
 A row is a `Customer` of [customer.proto](../src/customer/customer.proto). The [calls](../src/customer/registry_calls.proto) between the registry, agents, hosts and regions travel in
 [fragments](../src/rpc/rpc.proto), which the caller asks for again until the callee has been silent for 450 ms. A late duplicate of a call with changes is rejected, not executed again.
 

@@ -19,15 +19,29 @@ Message decode_message(std::string_view bytes) {
   Message message;
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
       message.format_version() < log_format_version ||
-      message.format_version() > format_version_with_bookings) {
+      message.format_version() > extended_format_version) {
     throw std::runtime_error(fmt::format(
         "the registry's log has a record of {} bytes with format version {}, expected {} to {}",
-        bytes.size(), message.format_version(), log_format_version, format_version_with_bookings));
+        bytes.size(), message.format_version(), log_format_version, extended_format_version));
   }
   return message;
 }
 
+bool has_extended_fields(const wire::Customer& row) {
+  return row.has_booking_list() || row.has_itinerary() || row.has_enrolment() ||
+         row.uplink_demand_bps() > 0 || row.desired_terms().has_uplink();
+}
+
 }  // namespace
+
+// A program of version 1 stops at the operations of bookings and itineraries in any case.
+std::uint32_t get_required_version(const wire::RegistryOperation& operation) {
+  const wire::TerminalChange& change = operation.change().change();
+  return change.has_enrolment() || change.uplink_demand_bps() > 0 ||
+                 change.requested_terms().has_uplink()
+             ? extended_format_version
+             : log_format_version;
+}
 
 void CustomerTable::apply_entry(std::string_view bytes, const OutcomeObserver& observer) {
   const auto entry = decode_message<wire::RegistryEntry>(bytes);
@@ -189,7 +203,7 @@ Outcome CustomerTable::apply_change(const wire::ChangeOperation& operation, Time
 }
 
 Outcome CustomerTable::apply_booking(const wire::BookingOperation& operation, Time time) {
-  snapshot_format_version_ = format_version_with_bookings;
+  snapshot_format_version_ = extended_format_version;
   const wire::BookingChange& change = operation.change();
   const auto user = to_id<UserId>(change.user());
   std::optional<wire::Customer> row = rows_.find_row(user);
@@ -203,7 +217,6 @@ Outcome CustomerTable::apply_booking(const wire::BookingOperation& operation, Ti
 
 void CustomerTable::index_bookings(const wire::Customer& row) {
   const auto user = to_id<UserId>(row.user());
-  snapshot_format_version_ = format_version_with_bookings;
   if (const std::optional<wire::Customer> previous = rows_.find_row(user)) {
     for (const wire::Booking& booking : previous->booking_list().bookings())
       booking_users_.erase(booking.id());
@@ -253,7 +266,8 @@ void CustomerTable::commit_row(wire::Customer& row) {
 
 void CustomerTable::store_row(const wire::Customer& row, std::uint64_t previous_revision) {
   const auto user = to_id<UserId>(row.user());
-  if (row.has_booking_list() || row.has_itinerary()) index_bookings(row);
+  if (row.has_booking_list()) index_bookings(row);
+  if (has_extended_fields(row)) snapshot_format_version_ = extended_format_version;
   rows_.store_row(row);
   Feed& feed = feeds_[network_->get_terminal_host(user)];
   feed.erase(previous_revision);
@@ -332,7 +346,7 @@ wire::RegistrySnapshot CustomerTable::load_snapshot(std::string_view bytes) {
   outcomes_.decode_outcomes(snapshot.outcomes());
   for (const wire::HostAssignment& entry : snapshot.assignments()) raise_assignment(entry);
   is_new_cluster_ = snapshot.is_new_cluster();
-  snapshot_format_version_ = snapshot.format_version();
+  snapshot_format_version_ = std::max(snapshot_format_version_, snapshot.format_version());
   for (const wire::ReleasedName& released : snapshot.released_names())
     released_names_[released.name()] = released.revision();
   return snapshot;

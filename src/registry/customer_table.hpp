@@ -11,7 +11,11 @@
 namespace skylease::registry {
 
 inline constexpr std::uint32_t log_format_version = 1;
-inline constexpr std::uint32_t format_version_with_bookings = 2;
+/// Of the entries and snapshots with fields that a program of version 1 would silently ignore.
+inline constexpr std::uint32_t extended_format_version = 2;
+
+/// Returns the lowest version of an entry that has `operation`.
+std::uint32_t get_required_version(const wire::RegistryOperation& operation);
 
 /// The registry's replicated state machine: the only writer of customers.
 class CustomerTable {

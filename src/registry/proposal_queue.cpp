@@ -29,6 +29,8 @@ void ProposalQueue::flush_operations(std::uint64_t visible_revision) {
          unproposed_.pop_front()) {
       byte_count += unproposed_.front().ByteSizeLong() + operation_overhead_bytes;
       if (byte_count > raft::max_entry_bytes && !entry.operations().empty()) break;
+      entry.set_format_version(
+          std::max(entry.format_version(), get_required_version(unproposed_.front())));
       *entry.add_operations() = std::move(unproposed_.front());
     }
     replica.propose_entry(entry.SerializeAsString(), now);
