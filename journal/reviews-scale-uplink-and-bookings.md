@@ -7,9 +7,9 @@ whether the new one is as strict, and which real violation now passes. The revie
 
 | Change | What it no longer detects | Smallest strict repair | State |
 |---|---|---|---|
-| `is_decided_at_position`, with bookings | A user that ever had a booking, even a future or cancelled one, is left out of the capacity test outside that booking. Its ordinary admission can overfill an area without an `overcommit` | Ignore only the requests that a booking covered | Repaired before it was merged, without a test |
-| `is_epoch_of_booking` | It excuses any lower rank for 5 s after a tenure with an assignment above 0 starts, which recurs in every history window after one takeover. It also excuses a user whose only booking is in the future | Require `is_takeover`, and a booking that has begun | Repaired before it was merged, without a test |
-| `Leadership::audit_users` counts queued users as forecast | The old audit was wrong to call a region leaderless for an arrival in the last instant. But a queue that never drains now passes too, unless a later request times out behind it | Refuse the audit once the queue has been nonempty for 1 s | Repaired in ad62ea5f, without a test |
+| `is_decided_at_position`, with bookings | A user that ever had a booking, even a future or cancelled one, is left out of the capacity test outside that booking. Its ordinary admission can overfill an area without an `overcommit` | Ignore only the requests that a booking covered | Repaired before it was merged. `OnlyARequestThatABookingCoveredIsUntestedAfterThatBooking` fails without the repair |
+| `is_epoch_of_booking` | It excuses any lower rank for 5 s after a tenure with an assignment above 0 starts, which recurs in every history window after one takeover. It also excuses a user whose only booking is in the future | Require `is_takeover`, and a booking that has begun | Repaired before it was merged. `OnlyATakeoverAfterTheStartOfABookingExcusesALowerRank` fails without either condition |
+| `Leadership::audit_users` counts queued users as forecast | The old audit was wrong to call a region leaderless for an arrival in the last instant. But a queue that never drains now passes too, unless a later request times out behind it | Refuse the audit once the queue has been nonempty for 1 s | Repaired in ad62ea5f. `LeaderWhoseQueueForTheForecastDoesNotDrainHasNoAudit` fails without the repair |
 | `backhaul` seed 15 became an expected failure | The narrower gateway excuse exposed it, and the stored scenario is identical to the seed's. The seed passes again at 19a064d8, so it guards against no regression, and its stored scenario no longer shows the open bug | Restore the seed, and store one that fails | Repaired in 3888472c, which stores another failure of the class |
 | The byte test of the service records | Its workload was replaced after it missed 0.1% by up to 0.47%. No test has faults that each hit most customers. The takeover test allows 4 wrong epochs, only where a change precedes the takeover | Keep the first workload as an expected failure | Repaired in 5cd249e8, for the takeover too |
 
@@ -48,6 +48,8 @@ whether the new one is as strict, and which real violation now passes. The revie
   `tests/independent` has its own uplink model, but knows no bookings.
 - `check` still excuses `commit_timeout` during a cut between a region's leader and the registry's, although a detour now exists. The fault search therefore cannot detect a broken detour.
 - With a signal cache that was not merged, the pinned seed `no-fault` 9400195 had 2 to 9 `displaced_minimum`, by its author's report. That is untraced, and has no expected failure.
+- `get_unit_rate_bps` and `get_required_units` default to 144 MHz. Six uses in `src/` rely on that, and each needs a fixed reference: three scales of the bounds, the report's `reference_block_rate_kbps`,
+  and the forecast's reference units, whose links are multiplied by their `bandwidth_scale`. The default stays for those and for the tests.
 
 ## Not reviewed
 

@@ -54,5 +54,28 @@ TEST_F(AdmittedLoadsTest, FaultsAndMovesAreNoOveradmission) {
   EXPECT_EQ(count_overcommits(), 0);
 }
 
+TEST_F(AdmittedLoadsTest, OnlyARequestThatABookingCoveredIsUntestedAfterThatBooking) {
+  admit_users(units_per_beam / 2 + 1);
+  scenario.populations[0].external = true;
+  for (AdmissionRecord& row : admissions) row.max_links = 2;
+  const auto count_with_booking = [this](EpochSpan epochs) {
+    RecordedRun run = record_run();
+    const std::uint32_t rate_bps = admissions.front().min_rate_bps;
+    for (const std::uint32_t user : {0, 1, 2, 3}) {
+      ExternalRecord record{.user = UserId{user}, .terms = {rate_bps}};
+      set_position(record, {45, 5});
+      run.world.get_external_users().add_record(record);
+    }
+    run.world.get_external_users().add_bookings(make_booking_record(0, epochs, rate_bps));
+    const Verdict verdict =
+        check_history(run.scenario, run.network, run.world, run.history, Threading::single_thread);
+    return nlohmann::json::parse(verdict.report_json)["violations"]["overcommit"].get<int>();
+  };
+  // The request is in epoch 8, and the loads are tested in the epochs 99, 199 and 299.
+  EXPECT_EQ(count_with_booking({1000, 2000}), 3);
+  EXPECT_EQ(count_with_booking({20, 50}), 3);
+  EXPECT_EQ(count_with_booking({5, 150}), 1);
+}
+
 }  // namespace
 }  // namespace skylease::checker

@@ -1,7 +1,5 @@
 // Plants undecided requests, lowered ranks, and terms that only grants show.
 #include "checker/planted_history.hpp"
-#include "customer/bookings.hpp"
-#include "customer/wire_terms.hpp"
 
 namespace skylease::checker {
 namespace {
@@ -152,14 +150,7 @@ class CellExitTest : public DecisionTest {
 
   /// Books the cells and their surroundings for user 0, from epoch 5 on.
   void book_area(Epoch end_epoch, std::uint32_t rate_bps = min_rate_bps) {
-    wire::BookingList list;
-    wire::Booking& booking = *list.add_bookings();
-    const Vec3 position = to_position({45, 5});
-    *booking.mutable_itinerary() = customer::encode_itinerary(
-        std::vector<Waypoint>{{5, position}, {end_epoch, position}}, 1, 0);
-    *booking.mutable_terms() = customer::to_wire_terms({.min_rate_bps = rate_bps, .max_links = 1});
-    booking.set_rank_epoch(5);
-    booking_list = list.SerializeAsString();
+    booking_list = make_booking_record(0, {5, end_epoch}, rate_bps).booking_list;
     for (AdmissionRecord& row : admissions) row.max_links = 2;
   }
 

@@ -1,5 +1,7 @@
 #include "checker/planted_history.hpp"
 
+#include "customer/bookings.hpp"
+#include "customer/wire_terms.hpp"
 #include "history/history_writer.hpp"
 
 namespace skylease::checker {
@@ -50,6 +52,17 @@ RecordFile write_rows(NodeAddress node, std::uint32_t incarnation, Predicate is_
 }
 
 }  // namespace
+
+BookingRecord make_booking_record(int user, EpochSpan epochs, std::uint32_t rate_bps) {
+  wire::BookingList list;
+  wire::Booking& booking = *list.add_bookings();
+  const Vec3 position = to_position({45, 5});
+  *booking.mutable_itinerary() = customer::encode_itinerary(
+      std::vector<Waypoint>{{epochs.start, position}, {epochs.end, position}}, 1, 0);
+  *booking.mutable_terms() = customer::to_wire_terms({.min_rate_bps = rate_bps, .max_links = 1});
+  booking.set_rank_epoch(5);
+  return {.user = to_id<UserId>(user), .booking_list = list.SerializeAsString()};
+}
 
 PlantedHistoryTest::PlantedHistoryTest() : scenario(parse_scenario(scenario_text)) {}
 

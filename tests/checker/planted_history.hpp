@@ -17,6 +17,10 @@ namespace skylease::checker {
 /// The counters that are not 0.
 using Counts = std::map<std::string, int>;
 
+/// Returns the bookings of a user that has booked the cells of a `PlantedHistoryTest` and their
+/// surroundings for `epochs`, in epoch 5.
+BookingRecord make_booking_record(int user, EpochSpan epochs, std::uint32_t rate_bps);
+
 /// Builds a history row by row. The run lasts 30 s. Four users on two terminal hosts, with at most
 /// two links each, are at one point under three ground cells. The only satellite never rises. The
 /// only region has one replica in each of three zones.

@@ -83,8 +83,11 @@ class TakeoverExcuseTest : public PlantedHistoryTest {
   }
 
   /// Returns the number of lost admissions if user 0 moves a few metres in `epoch`.
-  std::uint64_t count_lost_admissions(Epoch epoch) {
+  std::uint64_t count_lost_admissions(Epoch epoch, std::optional<EpochSpan> booked_epochs = {}) {
     RecordedRun run = record_run();
+    if (booked_epochs)
+      run.world.get_external_users().add_bookings(
+          make_booking_record(0, *booked_epochs, min_rate_bps));
     for (const auto& [start, lat_deg] : {std::pair<Epoch, double>{0, 45}, {epoch, 45.0001}}) {
       ExternalRecord record{.epoch = start, .terms = {min_rate_bps}};
       set_position(record, {lat_deg, 5});
@@ -124,6 +127,21 @@ TEST_F(TakeoverExcuseTest, RankFallsOnlyWithAMoveAtTheTakeover) {
   admissions.back().admission_epoch = 70;
   EXPECT_EQ(count_lost_admissions(100), 0);
   EXPECT_EQ(count_lost_admissions(200), 1);
+}
+
+TEST_F(TakeoverExcuseTest, OnlyATakeoverAfterTheStartOfABookingExcusesALowerRank) {
+  scenario.populations[0].external = true;
+  admit_user(0, min_rate_bps);
+  admissions.back().admission_epoch = 9;
+  add_event(0, 10'200ms, AdmissionEvent::admitted);
+  admissions.back().admission_epoch = 70;
+  for (AdmissionRecord& row : admissions) row.max_links = 2;
+  // This booking follows the rank's epoch and precedes the answer. The user moves long after both.
+  const EpochSpan past_booking{80, 90};
+  EXPECT_EQ(count_lost_admissions(200, past_booking), 0);
+  EXPECT_EQ(count_lost_admissions(200, EpochSpan{1000, 2000}), 1);
+  tenures[1].is_takeover = false;
+  EXPECT_EQ(count_lost_admissions(200, past_booking), 1);
 }
 
 TEST_F(TakeoverExcuseTest, RankCanFallAfterAChangeThatNoInstanceRecorded) {
