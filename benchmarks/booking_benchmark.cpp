@@ -92,6 +92,10 @@ void compare_with_optimum(const Network& network) {
           "latitude {}, {}: {} bookings and {} residents in {:.1f} s, {:.1f}% of the optimum\n",
           point.lat_deg, each.name, booking_count, resident_count, duration_s,
           100 * sales.compute_share_of_optimum(2 * orbit_duration));
+      for (const Shortfall& shortfall : sales.monitor_shortfalls()) {
+        fmt::print("  false alert: {} of {} minimums\n", shortfall.round_excess_count(),
+                   shortfall.minimum_count);
+      }
       std::fflush(stdout);
     }
   }
@@ -166,6 +170,21 @@ void measure_latency(const Network& network) {
   measure("admit a minimum", 1000, [&] { return sales.admit_residents(draw_position(), 1); });
   measure("survey 8 of the fullest areas", 25,
           [&] { return sales.get_forecast().try_list_fullest_areas(200, 0).has_value(); });
+  measure("search all bookings for shortfalls", 1,
+          [&] { return sales.get_forecast().find_shortfalls(0).empty(); });
+  std::vector<double> times_ms;
+  for (Epoch epoch = 1; times_ms.size() < 200'000; ++epoch) {
+    sales.get_forecast().advance_epoch(epoch);
+    const Clock::time_point start = Clock::now();
+    const bool is_complete = sales.get_forecast().monitor_shortfalls().has_value();
+    times_ms.push_back(std::chrono::duration<double, std::milli>(Clock::now() - start).count());
+    if (is_complete) break;
+  }
+  std::ranges::sort(times_ms);
+  fmt::print(
+      "the same in the background: {} epochs; median {:.1f} ms, p99 {:.1f} ms, longest {:.1f} ms\n",
+      times_ms.size(), times_ms[times_ms.size() / 2], times_ms[times_ms.size() * 99 / 100],
+      times_ms.back());
 }
 
 }  // namespace

@@ -47,11 +47,12 @@ No run has a violation. A booked convoy takes its capacity in the town from the 
 | The same with buyers in the port | 92.6% | 98.1% |
 | Convoy at 2,000 km/h, empty port | 81.1% | 89.4% |
 | The same with buyers in the port | 99.5% | 98.1% |
-| Arrivals from all sides, buyers in the port | 99.5% | Not run |
-| The same with buyers within 200 km | 70.4% | Not run |
-| Two successive port calls | 98.8% | Not run |
-| A lane of 20 degrees | 55.7% | Not run |
+| Arrivals from all sides, buyers in the port | 99.5% | 98.1% |
+| The same with buyers within 200 km | 70.4% | 65.1% |
+| Two successive port calls | 98.8% | 97.9% |
+| A lane of 20 degrees | 55.7% | 64.9% |
 
+At latitude -28, six cases reach 89.3% to 89.6%, buyers within 200 km 71.9%, and the lane 79.5%. So 17 of 24 cases meet the target.
 The port is at the centre of a tile. With an earlier version and a port off the centre, the two cases with buyers in the port at 2,000 km/h and from all sides reached 77% and 79%, and buyers within 200 km 61%.
 
 | The forecast beside 50,000 voyages of a week, without the API and Raft | Median | p99 | Target for p99 |
@@ -72,9 +73,34 @@ Only stored accounts now outdate a scan. `port-in-rain.toml` took over 2 s for e
 
 **Wrong guess.** The first port cases suspended no ship even without bookings, because the failure margin and the fade margin covered 66 late arrivals. Only a failure together with a fade shows the difference.
 
+## Bookings that stop fitting
+
+`apply`, `capacity` and the shortfall alert ignored bookings, so a retirement could leave one without capacity, unnoticed.
+
+| Option | Result |
+|---|---|
+| Quote each booking again | 50,000 voyages at 34 ms would take 28 minutes, and quotes start scans and rebuilds. Not built |
+| Report each tile in which an admission would now fail | That test is an upper estimate, and later neighbours lower the limit, so an area that admission has filled would alert. Not built |
+| Select tiles by that test, and confirm with the search for open-ended minimums | Chosen |
+
+`BookedShortfallSearch` selects the visited tiles with under a tenth of their capacity spare. For each of their busiest epochs it copies the area's accounts, adds the bookings of that epoch as minimums, and runs a `ShortfallSearch` with the usual tolerance.
+A terminal with a minimum and a later booking counts once there, although admission counts both. The reported time is the booked one; the geometry is that of the horizon's tightest instant, as in admission.
+So a retirement that is scheduled within the horizon can also alert for a booking that ends before it. `apply` omits those bookings, and compares protection, coverage and the link limit in each tile of the others.
+
+| One search of 50,000 voyages of a week, on one core of a loaded machine | Time |
+|---|---|
+| With `Itinerary::list_visits` | Stopped after 2 minutes, while it still listed the tiles |
+| With positions every 27 km | Stopped after 1.5 minutes, in `find_peak` for every tile |
+| With only the heaviest of 16 adjacent tiles, if that is half empty | 55 s |
+
+In the background that took 14,700 epochs with the budget of one region, in steps of 28 ms at p99 and 61 ms at most. Four or more regions have four times the budget. It has its own monitor, so it delays no alert for other minimums.
+None of the 24 areas that `booking_benchmark optimum` fills alerted, with the first version, which screened every tile.
+
+`capacity` books the routes of populations with `book_route`. In the port of `test_capacity_counts_booked_routes` it had ignored all 20 passing ships.
+
 ## What stands in the way
 
 - A tile's limit is that of its tightest instant of a day, whenever the booking is there, and two neighbours are each taken at their tightest. That is the likely cause of most of the gap to the linear program.
 - A booking near a full area needs the exact placement in each tile, which is the tail of the latencies. It runs on the registry's one forecast thread, beside the holds.
-- Nothing tests a booking again after the network has lost capacity.
+- `capacity` tests every further copy of a booked population along its route, so a headroom of a million routes takes hours.
 - Cells are not counted, since a booking's time would need their ledgers too.

@@ -1183,7 +1183,9 @@ components:
         lat_deg: {$ref: "#/components/schemas/Latitude"}
         lon_deg: {$ref: "#/components/schemas/Longitude"}
         is_stale:
-          description: From a cache while the registry does not answer. It can lack confirmed changes
+          description: >-
+            From a cache while the registry does not answer, so it can lack confirmed changes; or
+            it shows an admission that the registry has not committed yet
           type: boolean
         is_host_silent:
           description: The terminal's host does not answer, so its links and a suspension are unknown

@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "capacity/admission_replay.hpp"
 #include "controller/change_service.hpp"
 #include "core/errors.hpp"
 #include "core/report.hpp"
@@ -14,14 +15,11 @@
 #include "scenario/survey.hpp"
 #include "scenario/terms_schedule.hpp"
 #include "topology/backhaul.hpp"
+#include "world/booked_routes.hpp"
 
 namespace skylease::capacity {
 namespace {
 
-/// Long enough for the forecast to reclaim the quotas that tiles have not used.
-constexpr Epoch retry_delay_epochs = 200;
-/// Limits the rounds of repeated requests between the service changes of a long scenario.
-constexpr int max_retry_round_count = 16;
 /// Each peak costs a replay of the requests before it.
 constexpr std::size_t max_peak_count = 8;
 constexpr std::size_t max_class_count = 200;
@@ -37,29 +35,6 @@ constexpr std::size_t max_evaluated_tile_count = 128;
 constexpr double min_step_fraction = 0.125;
 /// Limits how far the decline of spare capacity is extrapolated.
 constexpr double max_step_per_copy = 4;
-
-using SpareRates = std::map<TileId, double>;
-
-/// The requests of one user.
-struct Request {
-  Time arrival{};
-  UserId user{};
-  AdmissionLoad load;  ///< With the terms of the latest request.
-  AdmissionVerdict verdict{false, AdmissionReason::no_capacity};
-  std::vector<TimedTerms> changes;
-  std::optional<ServiceTerms> admitted_terms;
-  std::uint32_t peak_rate_bps = 0;  ///< The greatest minimum that the user requests.
-  DuplexRate peak_minimums;         ///< The same for each direction.
-  bool has_refused_change = false;  ///< For lack of capacity, at any time.
-  Bottleneck bottleneck;            ///< Of the last refusal for that reason.
-
-  bool lacks_capacity() const { return verdict.reason == AdmissionReason::no_capacity; }
-  /// A terminal does not repeat a refused change.
-  bool is_repeated() const { return lacks_capacity() && !admitted_terms; }
-  const ServiceTerms& get_last_terms() const {
-    return changes.empty() ? load.terms : changes.back().terms;
-  }
-};
 
 Scenario merge_regions(Scenario scenario) {
   scenario.tunables.region_user_count = std::numeric_limits<std::uint32_t>::max();
@@ -146,6 +121,7 @@ std::vector<Request> list_requests(const World& world, const Network& network,
                         .load = cells.assign_cell(load, to_lat_lon(position)),
                         .changes = {schedule.begin() + 1, schedule.end()}});
     Request& request = requests.back();
+    request.refusing_tile = load.tile;
     for (const TimedTerms& entry : schedule) {
       request.peak_rate_bps = std::max(request.peak_rate_bps, entry.terms.min_rate_bps);
       const ContractRates rates = entry.terms.get_rates();
@@ -161,6 +137,27 @@ std::vector<Request> list_requests(const World& world, const Network& network,
   return requests;
 }
 
+/// Sets the routes of the users with `book_route`, up to `end_epoch`.
+void add_routes(const World& world, Epoch end_epoch, std::span<Request> requests) {
+  const std::shared_ptr<const RouteTable> routes = make_route_table(world);
+  if (!routes) return;
+  for (Request& request : requests) {
+    const EpochRange epochs{get_epoch(request.arrival),
+                            std::min(end_epoch, routes->get_end_epoch(request.user))};
+    if (epochs.start < epochs.end)
+      request.route = std::make_shared<Itinerary>(routes->make_itinerary(request.user, epochs));
+  }
+}
+
+/// Returns the tile groups of the position of `request`, or of points along its route.
+std::vector<std::uint32_t> list_tile_groups(const Request& request) {
+  if (!request.route) return {get_tile_group(request.load.tile)};
+  std::vector<std::uint32_t> groups;
+  for (const Waypoint& waypoint : request.route->get_waypoints())
+    groups.push_back(get_tile_group(get_tile(waypoint.position)));
+  return groups;
+}
+
 /// Removes the requests that cannot affect `population`. Limited gateways are shared worldwide.
 void remove_distant_requests(const Network& network, const Population& population,
                              std::vector<Request>& requests) {
@@ -172,7 +169,7 @@ void remove_distant_requests(const Network& network, const Population& populatio
   for (const Request& request : requests) {
     if (population.first_user <= to_index(request.user) &&
         to_index(request.user) < population.get_end_user()) {
-      own_groups.insert(get_tile_group(request.load.tile));
+      std::ranges::copy(list_tile_groups(request), std::inserter(own_groups, own_groups.end()));
     }
   }
   std::vector<bool> is_near(tile_count / tiles_per_group);
@@ -183,7 +180,8 @@ void remove_distant_requests(const Network& network, const Population& populatio
     });
   }
   std::erase_if(requests, [&](const Request& request) {
-    return !is_near[get_tile_group(request.load.tile)];
+    return std::ranges::none_of(list_tile_groups(request),
+                                [&](std::uint32_t group) { return is_near[group]; });
   });
 }
 
@@ -267,92 +265,6 @@ std::vector<Request> truncate_requests(std::vector<Request> requests, Time end) 
   return requests;
 }
 
-class AdmissionReplay {
- public:
-  AdmissionReplay(const Network& network, const Tunables& tunables, const ForecastHorizon& horizon)
-      : forecast_(network, tunables, horizon) {
-    while (!forecast_.is_window_complete()) forecast_.advance_epoch(epoch_);
-  }
-
-  /// Submits the arrivals and changes in order of time, and sets each verdict.
-  void submit_requests(std::span<Request> requests) {
-    std::multimap<Time, std::pair<Request*, ServiceTerms>> changes;
-    for (Request& request : requests) {
-      for (const auto& [time, terms] : request.changes) changes.insert({time, {&request, terms}});
-    }
-    std::size_t arrived_count = 0;
-    const auto submit_arrivals = [&](Time end) {
-      for (; arrived_count < requests.size() && requests[arrived_count].arrival <= end;
-           ++arrived_count)
-        submit_terms(requests[arrived_count], requests[arrived_count].load.terms);
-    };
-    Time next_retry{};
-    for (const auto& [time, change] : changes) {
-      submit_arrivals(time);
-      if (time >= next_retry) {
-        repeat_requests(requests.first(arrived_count));
-        next_retry = time + std::max<Duration>(get_epoch_start(retry_delay_epochs),
-                                               changes.rbegin()->first / max_retry_round_count);
-      }
-      submit_terms(*change.first, change.second);
-    }
-    submit_arrivals(infinite_time);
-    repeat_requests(requests);
-  }
-
-  void add_load(const AdmissionLoad& load) { forecast_.add_load(load); }
-
-  TightestTile describe_tile(TileId tile, const Bottleneck& bottleneck) {
-    return {tile, forecast_.find_tightest_instant(tile), bottleneck};
-  }
-
-  SpareRates compute_spare_rates_kbps(std::span<const AdmissionLoad> loads) {
-    SpareRates rates_kbps;
-    for (const AdmissionLoad& load : loads) rates_kbps.try_emplace(load.tile);
-    for (auto& [tile, rate_kbps] : rates_kbps) rate_kbps = forecast_.compute_spare_rate_kbps(tile);
-    return rates_kbps;
-  }
-
- private:
-  /// Repeats refused requests, as terminals do, while that admits any.
-  void repeat_requests(std::span<Request> requests) {
-    for (bool has_admitted = true;
-         has_admitted && std::ranges::any_of(requests, &Request::is_repeated);) {
-      for (Epoch count = 0; count < retry_delay_epochs; ++count) forecast_.advance_epoch(++epoch_);
-      has_admitted = false;
-      for (Request& request : requests) {
-        if (!request.is_repeated()) continue;
-        submit_terms(request, request.load.terms);
-        has_admitted |= request.verdict.admitted;
-      }
-    }
-  }
-
-  /// As a leader does, tests `terms` in place of the admitted ones, which a refusal restores.
-  void submit_terms(Request& request, ServiceTerms terms) {
-    const auto update_forecast = [&](void (CapacityForecast::*update)(const AdmissionLoad&)) {
-      if (!request.admitted_terms || request.admitted_terms->min_rate_bps == 0) return;
-      AdmissionLoad load = request.load;
-      load.terms = *request.admitted_terms;
-      (forecast_.*update)(load);
-    };
-    update_forecast(&CapacityForecast::remove_load);
-    request.load.terms = terms;
-    request.verdict = is_increase(request.admitted_terms.value_or(ServiceTerms{}), terms)
-                          ? forecast_.evaluate_request(request.load, epoch_)
-                          : AdmissionVerdict{true};
-    if (request.verdict.admitted) request.admitted_terms = terms;
-    if (request.lacks_capacity()) request.bottleneck = request.verdict.bottleneck;
-    request.has_refused_change |= request.admitted_terms && request.lacks_capacity();
-    update_forecast(&CapacityForecast::add_load);
-  }
-
-  CapacityForecast forecast_;
-  /// The first leader starts its forecast before time 0. The start determines the sampled
-  /// instants, and other instants can change the capacity by several percent.
-  Epoch epoch_ = get_epoch(-startup_duration);
-};
-
 /// Tiles that share beams fill up together, so it is chance which of them refuses first. Returns
 /// the one that had the least spare capacity to begin with.
 TileId find_tightest_tile(TileId refusing_tile, const SpareRates& initial,
@@ -424,6 +336,19 @@ void measure_headroom(std::span<const AdmissionLoad> loads, AdmissionReplay& rep
   }
 }
 
+/// The same for `requests` that book their routes. Every copy is tested along its route.
+void measure_booked_headroom(std::span<const Request* const> requests, AdmissionReplay& replay,
+                             CapacityEstimate& estimate) {
+  for (;; ++estimate.headroom_count) {
+    const Request& original = *requests[estimate.headroom_count % requests.size()];
+    Request copy{.load = original.load, .route = original.route};
+    replay.submit_requests({&copy, 1});
+    if (copy.verdict.admitted) continue;
+    estimate.tightest = replay.describe_tile(copy.refusing_tile, copy.verdict.bottleneck);
+    return;
+  }
+}
+
 /// Replays `requests`, and evaluates the final state for the population `population_index`. Adds
 /// its users that lack capacity to `refused_users`. Those already in it count as refused.
 CapacityEstimate evaluate_requests(const World& world, std::size_t population_index,
@@ -432,6 +357,7 @@ CapacityEstimate evaluate_requests(const World& world, std::size_t population_in
   replay.submit_requests(requests);
   CapacityEstimate estimate;
   std::vector<AdmissionLoad> admitted_loads;
+  std::vector<const Request*> booked_requests;
   std::map<TileId, std::pair<std::uint64_t, Bottleneck>> refusals_by_tile;
   for (Request& request : requests) {
     if (world.get_population_index(request.user) != population_index) continue;
@@ -446,12 +372,13 @@ CapacityEstimate evaluate_requests(const World& world, std::size_t population_in
       request.verdict = {false, AdmissionReason::no_capacity, request.bottleneck};
     if (request.verdict.admitted) {
       admitted_loads.push_back(request.load);
+      if (request.route) booked_requests.push_back(&request);
       estimate.unprotected_count += request.verdict.reason == AdmissionReason::unprotected;
       continue;
     }
     ++estimate.refused_counts[request.verdict.reason];
     if (!request.lacks_capacity()) continue;
-    auto& [refusal_count, bottleneck] = refusals_by_tile[request.load.tile];
+    auto& [refusal_count, bottleneck] = refusals_by_tile[request.refusing_tile];
     ++refusal_count;
     if (request.bottleneck.kind != BottleneckKind::none) bottleneck = request.bottleneck;
     refused_users.insert(request.user);
@@ -461,6 +388,8 @@ CapacityEstimate evaluate_requests(const World& world, std::size_t population_in
     const auto& [tile, refusals] = *std::ranges::max_element(
         refusals_by_tile, {}, [](const auto& entry) { return entry.second.first; });
     estimate.tightest = replay.describe_tile(tile, refusals.second);
+  } else if (!booked_requests.empty()) {
+    measure_booked_headroom(booked_requests, replay, estimate);
   } else if (!admitted_loads.empty()) {
     measure_headroom(admitted_loads, replay, estimate);
   }
@@ -484,6 +413,12 @@ double CapacityStudy::compute_uncovered_share() const {
 CapacityEstimate CapacityStudy::estimate_capacity(double ignored_time_share) const {
   const ForecastHorizon horizon{horizon_, horizon_, ignored_time_share};
   std::vector<Request> requests = list_requests(world_, network_, population_index_, horizon);
+  // A shorter horizon stands for a finite run, whose bookings end with it.
+  add_routes(world_,
+             horizon_ < default_horizon_length
+                 ? get_epoch(std::max(horizon_, scenario_.run.duration))
+                 : Lifetime::unbounded,
+             requests);
   remove_distant_requests(network_, world_.get_populations()[population_index_], requests);
   std::set<UserId> refused_users;
   const auto evaluate_until = [&](Time end) {

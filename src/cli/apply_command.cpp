@@ -73,10 +73,12 @@ Network apply_elements(Scenario scenario, const Network& network, const NetworkU
   return Deployment(std::move(scenario)).network;
 }
 
-/// Returns what the admitted minimums lose by `update`. Throws InputError if anything but new
-/// orbital elements causes a loss, unless the update is forced.
+/// Returns what the admitted minimums and the bookings lose by `update`. Throws InputError if
+/// anything but new orbital elements causes a loss, unless the update is forced.
 Json check_update(const ApplyArguments& arguments, const operations::ClusterClient& client,
-                  const Scenario& scenario, const Network& network) {
+                  const Deployment& deployment) {
+  const Scenario& scenario = deployment.scenario;
+  const Network& network = deployment.network;
   const Time now = client.get_time();
   NetworkUpdate update = arguments.update;
   update.first_epoch = choose_epoch(arguments, scenario.run.start, now);
@@ -85,19 +87,17 @@ Json check_update(const ApplyArguments& arguments, const operations::ClusterClie
   const Network next = Deployment(std::move(updated)).network;
   if (next.satellites == network.satellites && next.cells == network.cells) return Json::array();
 
-  const auto [minimums, unread_regions] = operations::read_minimums(client, network);
-  for (const RegionId region : unread_regions) {
-    const std::string problem =
-        fmt::format("region {} has no leader, so its minimums cannot be tested", to_index(region));
+  const Epoch epoch = update.first_epoch + settling_epochs;
+  const operations::ClusterMinimums sold = operations::read_minimums(client, deployment, epoch);
+  for (const std::string& problem : sold.problems) {
     if (!arguments.is_forced && !update.retired_nodes.empty())
       throw InputError(problem + "; repeat the command, or use --force");
     fmt::print(stderr, "warning: {}\n", problem);
   }
-  const auto find_losses = [&, &admitted = minimums](const Network& previous) {
-    return describe_losses(
-        forecast::assess_network_change(previous, next, scenario.tunables, admitted,
-                                        update.first_epoch + settling_epochs),
-        network.start);
+  const auto find_losses = [&](const Network& previous) {
+    return describe_losses(forecast::assess_network_change(previous, next, scenario.tunables,
+                                                           sold.minimums, sold.bookings, epoch),
+                           network.start);
   };
   Json losses = find_losses(network);
   if (losses.empty() || arguments.is_forced) return losses;
@@ -154,11 +154,12 @@ void run_apply(const ApplyArguments& arguments) {
   client.lock_operations();
   operations::wait_for_current_network(client);
   Scenario scenario = client.read_scenario();
-  const Network network = Deployment(scenario).network;
+  const Deployment deployment(scenario);
+  const Network& network = deployment.network;
   Time now = client.get_time();
   update.first_epoch = choose_epoch(arguments, scenario.run.start, now);
   std::optional<NetworkChanges> changes = find_repetition(scenario, network, update, now);
-  const Json losses = changes ? Json::array() : check_update(arguments, client, scenario, network);
+  const Json losses = changes ? Json::array() : check_update(arguments, client, deployment);
   if (!changes) {
     // The check can take seconds, so the default epoch is chosen again.
     now = client.get_time();
@@ -210,8 +211,9 @@ void add_apply_command(CLI::App& app) {
       .add_option("--at", arguments->at, "The same as a time: RFC 3339, or seconds from run.start")
       ->type_name("TIME")
       ->excludes(epoch);
-  command.add_flag("--force", arguments->is_forced,
-                   "Proceed even if admitted minimums stop fitting or lose their protection");
+  command.add_flag(
+      "--force", arguments->is_forced,
+      "Proceed even if admitted minimums or bookings stop fitting or lose their protection");
   add_timeout_option(command, *arguments);
   command.footer("Example:\n  skylease apply --state state --elements oneweb.tle --epoch 36000");
   command.callback([arguments] { run_apply(*arguments); });

@@ -167,6 +167,7 @@ std::vector<std::uint32_t> BookedLoads::find_nearby_bookings(const Vec3& positio
       is_listed[index] = true;
     }
   }
+  examined_count_ += indexes.size();
   return indexes;
 }
 
@@ -212,10 +213,11 @@ std::vector<BookedLoads::LocatedLoad> BookedLoads::list_loads(const Vec3& target
                                                               Epoch epoch) const {
   std::vector<LocatedLoad> loads;
   for (const std::uint32_t index : find_nearby_bookings(target)) {
-    const auto& [load, itinerary] = *bookings_[index].booking;
+    const BookedLoad* const booking = bookings_[index].booking;
+    const Itinerary& itinerary = booking->itinerary;
     if (!itinerary.get_epochs().contains(epoch)) continue;
     const Vec3 position = itinerary.find_nearest_position(target, epoch);
-    if (reach_.can_share_beam(position, target)) loads.push_back({&load, position});
+    if (reach_.can_share_beam(position, target)) loads.push_back({booking, position});
   }
   std::ranges::stable_sort(loads, std::greater(),
                            [&](const LocatedLoad& load) { return dot(load.position, target); });

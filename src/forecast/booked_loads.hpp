@@ -19,7 +19,7 @@ class BookedLoads {
   };
 
   struct LocatedLoad {
-    const AdmissionLoad* load = nullptr;
+    const BookedLoad* booking = nullptr;
     Vec3 position;
   };
 
@@ -32,6 +32,10 @@ class BookedLoads {
   /// `booking` must stay valid until its removal.
   BookingHandle add_booking(const BookedLoad& booking, const UserCost& cost);
   void remove_booking(BookingHandle handle);
+  /// A booking keeps its slot until its removal.
+  std::size_t get_slot_count() const { return bookings_.size(); }
+  /// Returns null for a free slot.
+  const BookedLoad* find_booking(std::size_t slot) const { return bookings_[slot].booking; }
 
   /// Considers the epochs in `ranges`, which are ascending and disjoint.
   Peak find_peak(const Vec3& position, std::span<const EpochRange> ranges) const {
@@ -46,6 +50,9 @@ class BookedLoads {
   double find_peak_kbps(EpochRange range);
   /// Returns the sum of the loads that stay at, or end in, each tile at any time.
   const std::map<TileId, double>& get_stop_loads() const { return stop_loads_; }
+
+  /// Counts the bookings that queries have examined, which determines their duration.
+  std::uint64_t get_examined_count() const { return examined_count_; }
 
   /// Call when the open-ended load of `tile` has grown.
   void record_growth(TileId tile, double load) {
@@ -83,6 +90,7 @@ class BookedLoads {
   std::vector<Entry> bookings_;
   std::vector<std::uint32_t> free_indexes_;
   mutable std::vector<Group> groups_;
+  mutable std::uint64_t examined_count_ = 0;
   double max_radius_km_ = 0;
   std::map<Epoch, double> backhaul_steps_kbps_;
   std::optional<std::pair<EpochRange, double>> last_peak_kbps_;

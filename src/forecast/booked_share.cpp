@@ -52,6 +52,17 @@ TileAccount& ScratchAccounts::reset_account(TileId tile) {
   return account;
 }
 
+TileAccount& ScratchAccounts::copy_account(AccountTable& table, TileId tile) {
+  discard_excess();
+  TileAccount& copy = reset_account(tile);
+  if (const TileAccount* const account = table.try_find_account(tile)) {
+    copy.index = account->index;
+    copy.quota = account->quota;
+    copy.demand = account->demand;
+  }
+  return copy;
+}
+
 void ScratchAccounts::discard_excess() {
   if (accounts_.size() > max_scratch_account_count) accounts_.clear();
 }
@@ -92,13 +103,14 @@ std::vector<TileAccount*> BookedShareFinder::make_clusters(const TileAccount& ta
   accounts_.discard_excess();
   std::vector<TileAccount*> clusters;
   boost::unordered_flat_map<std::pair<std::uint32_t, std::uint32_t>, TileAccount*> by_block;
-  for (const auto& [load, position] : loads_.list_loads(target.centre, booked_epoch)) {
+  for (const auto& [booking, position] : loads_.list_loads(target.centre, booked_epoch)) {
     const TileId tile = get_tile(position);
     const std::uint32_t size =
         get_cluster_tile_count(get_length(get_tile_centre(tile) - target.centre));
     TileAccount*& cluster = by_block[{size, to_index(tile) / size}];
     if (cluster == nullptr) cluster = clusters.emplace_back(&accounts_.reset_account(tile));
-    cluster->demand.update_user(load->terms, unit_costs_.get_user_cost(*load), nullptr, 1);
+    cluster->demand.update_user(booking->load.terms, unit_costs_.get_user_cost(booking->load),
+                                nullptr, 1);
   }
   return clusters;
 }

@@ -1,10 +1,14 @@
 // How much of a tile's capacity the bookings take. journal/bookings.md explains the method.
 #pragma once
 
+#include "forecast/account_table.hpp"
 #include "forecast/booked_loads.hpp"
 #include "forecast/surveyor.hpp"
 
 namespace skylease::forecast {
+
+/// Without a search of a tile's tightest instants, only this fraction of its capacity is certain.
+inline constexpr double unsearched_capacity_fraction = 0.5;
 
 struct BookedShare {
   double load = 0;             ///< In reference units of the tile.
@@ -28,6 +32,9 @@ class ScratchAccounts {
  public:
   /// Returns an account without demand or quota. It is valid until `discard_excess`.
   TileAccount& reset_account(TileId tile);
+  /// Returns a copy of the account of `tile`, so that no route adds accounts to `table`. It calls
+  /// `discard_excess` first.
+  TileAccount& copy_account(AccountTable& table, TileId tile);
   void discard_excess();
   void clear() { accounts_.clear(); }
 

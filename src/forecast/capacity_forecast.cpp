@@ -14,6 +14,9 @@ namespace {
 using forecast::Fit;
 using forecast::TileAccount;
 
+/// The search of bookings uses one thread, and then takes about 15 ms of each epoch.
+constexpr std::size_t max_booked_work_scale = 4;
+
 }  // namespace
 
 class CapacityForecast::Implementation {
@@ -64,13 +67,23 @@ class CapacityForecast::Implementation {
     std::ranges::for_each(foreign_blocks_.merge_load(load), set_total);
   }
 
-  const std::optional<std::vector<Shortfall>>& monitor_shortfalls() {
+  std::optional<std::vector<Shortfall>> monitor_shortfalls() {
     const std::uint64_t revision = evaluator.get_load_revision();
-    if (std::exchange(monitored_revision_, revision) != revision)
-      shortfall_monitor_.handle_change();
-    if (reservations.is_window_complete())
-      shortfall_monitor_.advance_epoch(reservations.get_epoch(), reservations.get_work_scale());
-    return shortfall_monitor_.get_shortfalls();
+    const bool has_changed = std::exchange(monitored_revision_, revision) != revision;
+    std::vector<Shortfall> shortfalls;
+    bool is_complete = true;
+    for (forecast::ShortfallMonitor& monitor : monitors_) {
+      if (has_changed) monitor.handle_change();
+      if (reservations.is_window_complete())
+        monitor.advance_epoch(reservations.get_epoch(), reservations.get_work_scale());
+      if (const auto& found = monitor.get_shortfalls()) {
+        shortfalls.insert(shortfalls.end(), found->begin(), found->end());
+      } else {
+        is_complete = false;
+      }
+    }
+    if (shortfalls.empty() && !is_complete) return std::nullopt;
+    return forecast::select_greatest_shortfalls(std::move(shortfalls));
   }
 
   /// Returns false while the window is incomplete.
@@ -79,9 +92,11 @@ class CapacityForecast::Implementation {
     evaluator.update_cell_division();
     if (reservations.get_window().is_outdated()) borders_.clear();
     const Change change = reservations.advance_window(epoch);
-    if (change != Change::none) shortfall_monitor_.handle_change();
+    for (forecast::ShortfallMonitor& monitor : monitors_) {
+      if (change != Change::none) monitor.handle_change();
+      if (change == Change::restarted) monitor.handle_restart();
+    }
     if (change == Change::restarted) {
-      shortfall_monitor_.handle_restart();
       links_by_tile_group_.clear();
       quoter.clear();
     }
@@ -110,8 +125,13 @@ class CapacityForecast::Implementation {
   forecast::ForeignBlocks foreign_blocks_;
   std::map<RegionId, Border> borders_;
   boost::unordered_flat_map<std::uint32_t, forecast::SnrHistogram> links_by_tile_group_;
-  forecast::ShortfallMonitor shortfall_monitor_{
-      [this] { return evaluator.make_shortfall_search(/*tolerates_error=*/true); }};
+  /// A search of many bookings takes far longer, and must not delay that of the other minimums.
+  std::array<forecast::ShortfallMonitor, 2> monitors_{
+      forecast::ShortfallMonitor(
+          [this] { return evaluator.make_shortfall_search(/*tolerates_error=*/true); }),
+      forecast::ShortfallMonitor(
+          [this] { return evaluator.make_booked_search(/*tolerates_error=*/true); },
+          max_booked_work_scale)};
   std::uint64_t monitored_revision_ = 0;
 };
 
@@ -165,7 +185,7 @@ BookingHandle CapacityForecast::add_booking(const BookedLoad& booking) {
 }
 
 void CapacityForecast::remove_booking(BookingHandle handle) {
-  implementation_->reservations.get_booked_loads().remove_booking(handle);
+  implementation_->evaluator.remove_booking(handle);
   implementation_->quoter.forget_refusals();
 }
 
@@ -201,19 +221,31 @@ LinkOutlook CapacityForecast::get_link_outlook(const AdmissionLoad& load, int ce
   return implementation_->evaluator.get_link_outlook(load, cell_count);
 }
 
+void CapacityForecast::survey_tiles(std::span<const AdmissionLoad> loads) {
+  constexpr std::size_t max_batch_size = 256;  // Bounds the memory of the surveys.
+  for (std::size_t offset = 0; offset < loads.size(); offset += max_batch_size) {
+    implementation_->evaluator.survey_requests(
+        loads.subspan(offset, std::min(max_batch_size, loads.size() - offset)));
+  }
+}
+
 std::vector<Shortfall> CapacityForecast::find_shortfalls(Epoch epoch) {
   while (!implementation_->advance_window(epoch)) {
   }
   forecast::Reservations& reservations = implementation_->reservations;
   reservations.reserve_backlog();
-  forecast::ShortfallSearch search =
-      implementation_->evaluator.make_shortfall_search(/*tolerates_error=*/false);
-  while (search.run_step(reservations.get_epoch())) {
+  forecast::Evaluator& evaluator = implementation_->evaluator;
+  std::vector<Shortfall> shortfalls;
+  for (const auto& search : {evaluator.make_shortfall_search(/*tolerates_error=*/false),
+                             evaluator.make_booked_search(/*tolerates_error=*/false)}) {
+    while (search->run_step(reservations.get_epoch())) {
+    }
+    std::ranges::copy(search->list_shortfalls(), std::back_inserter(shortfalls));
   }
-  return search.list_shortfalls();
+  return forecast::select_greatest_shortfalls(std::move(shortfalls));
 }
 
-const std::optional<std::vector<Shortfall>>& CapacityForecast::monitor_shortfalls() {
+std::optional<std::vector<Shortfall>> CapacityForecast::monitor_shortfalls() {
   return implementation_->monitor_shortfalls();
 }
 
@@ -233,8 +265,13 @@ std::optional<TightestInstant> CapacityForecast::find_tightest_instant(TileId ti
 
 double CapacityForecast::compute_spare_rate_kbps(TileId tile) {
   TileAccount& account = implementation_->evaluator.find_account(tile);
-  implementation_->reservations.reserve_backlog();
-  implementation_->reservations.refresh_account(account, /*needs_own_search=*/false);
+  forecast::Reservations& reservations = implementation_->reservations;
+  reservations.reserve_backlog();
+  if (std::optional<forecast::BookedShare> share; !reservations.get_booked_loads().is_empty()) {
+    reservations.refresh_limit(account, {.exact_share = &share}, /*needs_own_search=*/false);
+  } else {
+    reservations.refresh_account(account, /*needs_own_search=*/false);
+  }
   return forecast::reference_unit_rate_kbps * (account.quota.limit - account.get_required());
 }
 

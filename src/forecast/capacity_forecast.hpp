@@ -48,6 +48,9 @@ struct AdmissionVerdict {
 struct BookedLoad {
   AdmissionLoad load;  ///< It has no cell, and its tile is unused.
   Itinerary itinerary;
+  /// The open-ended load that the forecast has of the same terminal, if any. The terminal does not
+  /// need it during the booking. Only the search for shortfalls reads it.
+  std::shared_ptr<const AdmissionLoad> replaced_load{};
 };
 
 enum class BookingHandle : std::uint32_t {};
@@ -145,15 +148,20 @@ class CapacityForecast {
   /// fail with one gateway can count as one. It reserves nothing. A result above 4 is only a
   /// lower bound.
   std::size_t find_min_path_count(TileId tile, Epoch epoch);
-  /// For a minimum that was added, and that `cell_count` cells cover. Requires `find_shortfalls`.
+  /// For a minimum that `cell_count` cells cover, in a tile that has a minimum or that was passed
+  /// to `survey_tiles`. Requires `find_shortfalls`.
   LinkOutlook get_link_outlook(const AdmissionLoad& load, int cell_count);
+  /// `loads` are minimums in distinct tiles. It adds none of them. The work is unbounded.
+  void survey_tiles(std::span<const AdmissionLoad> loads);
 
-  /// Returns the areas in which the added minimums do not fit at some instant of the horizon from
-  /// `epoch`, in order of time. An area that is exactly full can be listed. The work is unbounded.
+  /// Returns the areas in which the added minimums and bookings do not fit at some instant of the
+  /// horizon from `epoch`, in order of time. An area that is exactly full can be listed. The work
+  /// is unbounded.
   std::vector<Shortfall> find_shortfalls(Epoch epoch);
   /// The same in the background, without areas whose excess is within the error of the forecast.
-  /// Call it once per epoch, after `advance_epoch`. Returns the result of the last finished search.
-  const std::optional<std::vector<Shortfall>>& monitor_shortfalls();
+  /// Call it once per epoch, after `advance_epoch`. Returns the result of the last finished
+  /// searches.
+  std::optional<std::vector<Shortfall>> monitor_shortfalls();
 
   /// Call once per epoch. Rolls the window and reclaims released capacity, with bounded work.
   void advance_epoch(Epoch epoch);
@@ -169,8 +177,9 @@ class CapacityForecast {
   /// Returns the covered instant at which the satellites over `tile` have the least capacity after
   /// one failure, if there is any. Requires an earlier request for a minimum in `tile`.
   std::optional<TightestInstant> find_tightest_instant(TileId tile);
-  /// Returns the further minimums that fit in `tile`, as a rate in clear sky. Requires an admitted
-  /// minimum there. It first reserves for all added loads, with unbounded work.
+  /// Returns the further minimums that fit in `tile` beside the bookings, as a rate in clear sky.
+  /// Requires an admitted minimum there. It first reserves for all added loads, with unbounded
+  /// work.
   double compute_spare_rate_kbps(TileId tile);
 
  private:

@@ -374,9 +374,7 @@ std::vector<Epoch> ContentionScan::select_tightest_epochs(std::size_t max_count)
 }
 
 LocalArea ContentionScan::make_area(const BeamReach& reach) const {
-  const double radius_km =
-      std::max(scanned_area_radius_km + reach.get_reach_km(), competitor_radius_km);
-  return {network_,         window_.get_footprint_table(), centre_, radius_km,
+  return {network_,         window_.get_footprint_table(), centre_, get_local_area_radius_km(reach),
           selected_epochs_, window_.get_workers()};
 }
 

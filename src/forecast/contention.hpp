@@ -7,6 +7,11 @@
 
 namespace skylease::forecast {
 
+/// The samples of a scan have the tiles within this distance of its centre.
+inline double get_local_area_radius_km(const BeamReach& reach) {
+  return std::max(scanned_area_radius_km + reach.get_reach_km(), competitor_radius_km);
+}
+
 /// A resumable search of the horizon for the instants at which an area's minimums fit worst. It
 /// screens the later orbits with few clusters, evaluates the tightest of those instants and a grid
 /// over the first orbit with all clusters, and then refines the result.

@@ -1,6 +1,7 @@
 // The rules of admission, applied to one request at a time.
 #pragma once
 
+#include "forecast/booked_shortfall_search.hpp"
 #include "forecast/cell_budgets.hpp"
 #include "forecast/reservations.hpp"
 #include "topology/cell_index.hpp"
@@ -29,7 +30,7 @@ class Evaluator {
   CellBudgets& get_cell_budgets() { return cell_budgets_; }
   GatewayPool& get_gateway_pool() { return gateway_pool_; }
   TileAccount& find_account(TileId tile) { return reservations_.get_accounts().find_account(tile); }
-  /// Changes with every load that is added or removed.
+  /// Changes with every load or booking that is added or removed.
   std::uint64_t get_load_revision() const { return load_revision_; }
   /// The tiles that have had a load, and that the region publishes, in order of their first load.
   std::span<const TileAccount* const> get_own_accounts() const { return own_accounts_; }
@@ -61,8 +62,13 @@ class Evaluator {
   bool fits_gateways(const AdmissionLoad& load, const BookingScope& scope);
 
   BookingHandle add_booking(const BookedLoad& booking) {
+    ++load_revision_;
     return reservations_.get_booked_loads().add_booking(booking,
                                                         unit_costs_.get_user_cost(booking.load));
+  }
+  void remove_booking(BookingHandle handle) {
+    ++load_revision_;
+    reservations_.get_booked_loads().remove_booking(handle);
   }
   /// Returns the reference units of the minimum `load` on satellites, with a dedicated copy.
   double compute_reference_units(const AdmissionLoad& load);
@@ -75,8 +81,13 @@ class Evaluator {
 
   LinkOutlook get_link_outlook(const AdmissionLoad& load, int cell_count);
   double count_spare_users(const AdmissionLoad& load);
-  ShortfallSearch make_shortfall_search(bool tolerates_error) {
-    return reservations_.make_shortfall_search(gateway_pool_, tolerates_error);
+  std::unique_ptr<ResumableSearch> make_shortfall_search(bool tolerates_error) {
+    return std::make_unique<ShortfallSearch>(
+        reservations_.make_shortfall_search(gateway_pool_, tolerates_error));
+  }
+  std::unique_ptr<ResumableSearch> make_booked_search(bool tolerates_error) {
+    return std::make_unique<BookedShortfallSearch>(reservations_, gateway_pool_, unit_costs_,
+                                                   tolerates_error);
   }
 
  private:

@@ -9,8 +9,6 @@ namespace {
 constexpr Epoch room_lifetime_epochs = 1h / epoch_duration;
 /// Added load takes at most this multiple of itself from a neighbour, with its failure headroom.
 constexpr double growth_factor = 2;
-/// Without a search of a tile's tightest instants, only this fraction of its capacity is certain.
-constexpr double unsearched_capacity_fraction = 0.5;
 /// The maximums of an itinerary are those of this many of its fullest tiles.
 constexpr std::size_t max_refined_tile_count = 12;
 /// A scan, which the maximums do not wait for, can lower the limit of a tile by about this much.
@@ -49,17 +47,6 @@ AdmissionLoad replace_rate(AdmissionLoad load, std::uint32_t rate_bps) {
 void Quoter::clear() {
   accounts_.clear();
   rooms_.clear();
-}
-
-TileAccount& Quoter::copy_account(TileId tile) {
-  accounts_.discard_excess();
-  TileAccount& copy = accounts_.reset_account(tile);
-  if (const TileAccount* const account = reservations_.get_accounts().try_find_account(tile)) {
-    copy.index = account->index;
-    copy.quota = account->quota;
-    copy.demand = account->demand;
-  }
-  return copy;
 }
 
 std::optional<Quote> Quoter::quote_position(const AdmissionLoad& load) {
@@ -150,7 +137,7 @@ std::optional<AdmissionVerdict> Quoter::evaluate_visit(Visit& visit) {
     visit.spare_load = room->spare_load;
     return AdmissionVerdict{true};
   }
-  TileAccount& account = copy_account(load.tile);
+  TileAccount& account = accounts_.copy_account(reservations_.get_accounts(), load.tile);
   Probe probe;
   for (const bool needs_own_search : {false, true}) {
     probe = evaluator_.probe_minimum(account, load, {}, needs_own_search);
@@ -224,8 +211,9 @@ std::optional<Quote> Quoter::quote_itinerary(const BookedLoad& booking, bool nee
   visits.resize(std::min(visits.size(), max_refined_tile_count));
   for (const Visit& visit : visits) {
     std::optional<BookedShare> share;
-    const Quote part = find_maximums(copy_account(visit.load.tile), visit.load,
-                                     {visit.scope.ranges, &share}, quote);
+    const Quote part =
+        find_maximums(accounts_.copy_account(reservations_.get_accounts(), visit.load.tile),
+                      visit.load, {visit.scope.ranges, &share}, quote);
     const bool is_first = &visit == &visits.front();
     if (quote.verdict.admitted && (is_first || part.max_count < quote.max_count)) {
       quote.tile = visit.load.tile;

@@ -43,8 +43,6 @@ class Quoter {
     double spare_load = 0;
   };
 
-  /// Returns a copy of the account of `tile`, so that no route adds accounts to the ledgers.
-  TileAccount& copy_account(TileId tile);
   /// Returns the room of the tile of `load` if that is known to suffice.
   const TileRoom* find_sufficient_room(const AdmissionLoad& load, double required_load);
   /// Returns nothing for a tile without satellites.

@@ -300,4 +300,15 @@ ShortfallSearch Reservations::make_shortfall_search(const GatewayPool& gateway_p
             return reserve_unconditionally({&index, 1}); }};
 }
 
+ShortfallSearch Reservations::make_area_search(AccountTable& accounts, const Vec3& centre,
+                                               const GatewayPool& gateway_pool,
+                                               bool tolerates_error) {
+  ShortfallSearch search(network_, beam_reach_, window_, accounts, gateway_pool, has_dense_sky_,
+                         tolerates_error, [this, &accounts](std::uint32_t index) {
+                           return sum_work(survey_tiles(std::array{&accounts[index]}));
+                         });
+  search.restrict_to_area(centre);
+  return search;
+}
+
 }  // namespace skylease::forecast

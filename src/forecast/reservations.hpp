@@ -67,6 +67,9 @@ class Reservations {
   /// Updates the outlook and the limits. See `TileSurveyor::survey_tiles`.
   void refresh_account(TileAccount& account, bool needs_own_search);
   ShortfallSearch make_shortfall_search(const GatewayPool& gateway_pool, bool tolerates_error);
+  /// The same for the area around `centre`, with `accounts` that are in no ledger.
+  ShortfallSearch make_area_search(AccountTable& accounts, const Vec3& centre,
+                                   const GatewayPool& gateway_pool, bool tolerates_error);
 
  private:
   struct Growth {

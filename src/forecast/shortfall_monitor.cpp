@@ -18,10 +18,10 @@ void ShortfallMonitor::handle_restart() {
 }
 
 void ShortfallMonitor::advance_epoch(Epoch epoch, std::size_t work_scale) {
-  const std::size_t max_work = work_scale * max_work_per_epoch;
+  const std::size_t max_work = std::min(work_scale, max_work_scale_) * max_work_per_epoch;
   work_ -= std::min(work_, max_work);
   if (!search_ && is_outdated_ && epoch >= start_epoch_) {
-    search_.emplace(make_search_());
+    search_ = make_search_();
     is_outdated_ = false;
     start_epoch_ = epoch;
   }

@@ -7,8 +7,9 @@ namespace skylease::forecast {
 
 class ShortfallMonitor {
  public:
-  explicit ShortfallMonitor(std::function<ShortfallSearch()> make_search)
-      : make_search_(std::move(make_search)) {}
+  explicit ShortfallMonitor(std::function<std::unique_ptr<ResumableSearch>()> make_search,
+                            std::size_t max_work_scale = SIZE_MAX)
+      : make_search_(std::move(make_search)), max_work_scale_(max_work_scale) {}
 
   /// Call when a load or the window has changed.
   void handle_change() { is_outdated_ = true; }
@@ -20,8 +21,9 @@ class ShortfallMonitor {
   const std::optional<std::vector<Shortfall>>& get_shortfalls() const { return shortfalls_; }
 
  private:
-  std::function<ShortfallSearch()> make_search_;
-  std::optional<ShortfallSearch> search_;
+  std::function<std::unique_ptr<ResumableSearch>()> make_search_;
+  std::size_t max_work_scale_;
+  std::unique_ptr<ResumableSearch> search_;
   std::optional<std::vector<Shortfall>> shortfalls_;
   bool is_outdated_ = true;
   Epoch start_epoch_ = std::numeric_limits<Epoch>::min();  ///< Of `search_`, or else the next one.

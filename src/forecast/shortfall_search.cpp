@@ -22,6 +22,29 @@ Epoch find_cell_retirement(const Network& network, const Vec3& centre, Epoch epo
   return end_epoch == Lifetime::unbounded ? epoch : end_epoch;
 }
 
+/// Keeps the greatest shortfall of each area. With `adds_others`, it adds the others to that.
+std::vector<Shortfall> group_by_area(std::vector<Shortfall> shortfalls, bool adds_others) {
+  std::ranges::stable_sort(shortfalls, std::greater(), &Shortfall::excess_count);
+  std::vector<Shortfall> areas;
+  std::vector<Vec3> centres;
+  for (const Shortfall& shortfall : shortfalls) {
+    const Vec3 position = get_tile_centre(shortfall.tile);
+    const auto centre = std::ranges::find_if(
+        centres, [&](const Vec3& other) { return is_in_area(other, position); });
+    if (centre == centres.end()) {
+      centres.push_back(position);
+      areas.push_back(shortfall);
+      continue;
+    }
+    if (!adds_others) continue;
+    Shortfall& area = areas[centre - centres.begin()];
+    area.excess_count += shortfall.excess_count;
+    area.minimum_count += shortfall.minimum_count;
+  }
+  std::ranges::stable_sort(areas, {}, &Shortfall::epoch);
+  return areas;
+}
+
 }  // namespace
 
 std::optional<std::size_t> ShortfallSearch::run_step(Epoch epoch) {
@@ -38,9 +61,9 @@ std::optional<std::size_t> ShortfallSearch::run_step(Epoch epoch) {
     return check_area(std::move(area), epoch);
   }
   if (contended_accounts_.empty()) return std::nullopt;
-  const Vec3 centre = std::ranges::max(contended_accounts_, {}, [](const TileAccount* account) {
-                        return account->get_required();
-                      })->centre;
+  const TileAccount* const heaviest = std::ranges::max(
+      contended_accounts_, {}, [](const TileAccount* account) { return account->get_required(); });
+  const Vec3 centre = area_centre_.value_or(heaviest->centre);
   std::erase_if(contended_accounts_,
                 [&](const TileAccount* account) { return is_in_area(centre, account->centre); });
   scan_.emplace(network_, window_, accounts_, centre, epoch);
@@ -53,7 +76,7 @@ std::size_t ShortfallSearch::check_account(std::uint32_t index, Epoch epoch) {
   const SatelliteLoad load = account.demand.get_satellite_load();
   if (counts.total == 0 && load.minimum == 0) return 1;
   const std::size_t work = survey_account_(index);
-  if (counts.total == 0) return work;
+  if (counts.total == 0 || !is_searched(account)) return work;
   record_excess(account, gateway_pool_.get_excess_share(), epoch);
   const Outlook& outlook = account.outlook;
   if (outlook.min_path_count < 2) {
@@ -107,7 +130,7 @@ double ShortfallSearch::get_tolerance(std::size_t competing_tile_count) const {
 
 void ShortfallSearch::record_excess(const TileAccount& account, double excess_share, Epoch epoch) {
   const std::uint32_t minimum_count = account.minimum_counts.total;
-  if (excess_share <= 0 || minimum_count == 0) return;
+  if (excess_share <= 0 || minimum_count == 0 || !is_searched(account)) return;
   Excess& excess = excesses_[account.tile];
   if (excess_share * minimum_count > excess.count)
     excess = {excess_share * minimum_count, epoch, minimum_count};
@@ -122,24 +145,11 @@ std::vector<Shortfall> ShortfallSearch::list_shortfalls() const {
 }
 
 std::vector<Shortfall> merge_shortfalls(std::vector<Shortfall> shortfalls) {
-  std::ranges::stable_sort(shortfalls, std::greater(), &Shortfall::excess_count);
-  std::vector<Shortfall> areas;
-  std::vector<Vec3> centres;
-  for (const Shortfall& shortfall : shortfalls) {
-    const Vec3 position = get_tile_centre(shortfall.tile);
-    const auto centre = std::ranges::find_if(
-        centres, [&](const Vec3& other) { return is_in_area(other, position); });
-    if (centre == centres.end()) {
-      centres.push_back(position);
-      areas.push_back(shortfall);
-      continue;
-    }
-    Shortfall& area = areas[centre - centres.begin()];
-    area.excess_count += shortfall.excess_count;
-    area.minimum_count += shortfall.minimum_count;
-  }
-  std::ranges::stable_sort(areas, {}, &Shortfall::epoch);
-  return areas;
+  return group_by_area(std::move(shortfalls), /*adds_others=*/true);
+}
+
+std::vector<Shortfall> select_greatest_shortfalls(std::vector<Shortfall> shortfalls) {
+  return group_by_area(std::move(shortfalls), /*adds_others=*/false);
 }
 
 }  // namespace skylease::forecast

@@ -9,8 +9,18 @@
 
 namespace skylease::forecast {
 
-/// One resumable pass over all tiles. It reserves nothing.
-class ShortfallSearch {
+class ResumableSearch {
+ public:
+  virtual ~ResumableSearch() = default;
+
+  /// Does one step, and returns its work in links. Returns nothing once the search is finished.
+  virtual std::optional<std::size_t> run_step(Epoch epoch) = 0;
+  /// Returns one shortfall per area, in order of time.
+  virtual std::vector<Shortfall> list_shortfalls() const = 0;
+};
+
+/// One pass over all tiles with open-ended minimums. It reserves nothing.
+class ShortfallSearch final : public ResumableSearch {
  public:
   /// `survey_account` surveys the account at an index, and returns the work done.
   ShortfallSearch(const Network& network, const BeamReach& reach, ForecastWindow& window,
@@ -25,11 +35,15 @@ class ShortfallSearch {
         tolerates_error_(tolerates_error),
         survey_account_(std::move(survey_account)) {}
 
-  /// Does one step, and returns its work in links. Returns nothing once the search is finished.
-  std::optional<std::size_t> run_step(Epoch epoch);
-  std::vector<Shortfall> list_shortfalls() const;
+  /// Tiles outside the area of `centre` then count only as competitors.
+  void restrict_to_area(const Vec3& centre) { area_centre_ = centre; }
+  std::optional<std::size_t> run_step(Epoch epoch) override;
+  std::vector<Shortfall> list_shortfalls() const override;
 
  private:
+  bool is_searched(const TileAccount& account) const {
+    return !area_centre_ || is_in_area(*area_centre_, account.centre);
+  }
   std::size_t check_account(std::uint32_t index, Epoch epoch);
   /// Places all minimums on the empty beams of `area`, and records the tiles that overdraw them.
   std::size_t check_area(LocalArea area, Epoch epoch);
@@ -53,6 +67,7 @@ class ShortfallSearch {
   bool has_dense_sky_;
   bool tolerates_error_;
   std::function<std::size_t(std::uint32_t)> survey_account_;
+  std::optional<Vec3> area_centre_;
   std::uint32_t surveyed_count_ = 0;
   std::vector<const TileAccount*> contended_accounts_;  ///< Outside all scanned areas.
   std::optional<ContentionScan> scan_;
@@ -63,5 +78,7 @@ class ShortfallSearch {
 /// Merges the shortfalls of single tiles into one per area. Each has the tile and the epoch of its
 /// greatest part. The result is in order of time.
 std::vector<Shortfall> merge_shortfalls(std::vector<Shortfall> shortfalls);
+/// The same for shortfalls that can count the same minimums: it keeps the greatest of each area.
+std::vector<Shortfall> select_greatest_shortfalls(std::vector<Shortfall> shortfalls);
 
 }  // namespace skylease::forecast

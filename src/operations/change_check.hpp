@@ -1,17 +1,21 @@
-// Tests a change of the network against the minimums that a running cluster has admitted.
+// Tests a change of the network against the minimums and the bookings of a running cluster.
 #pragma once
 
+#include "deployment/deployment.hpp"
 #include "forecast/change_impact.hpp"
 #include "operations/cluster_client.hpp"
 
 namespace skylease::operations {
 
 struct ClusterMinimums {
-  std::vector<forecast::AdmittedMinimum> minimums;
-  std::vector<RegionId> unread_regions;  ///< They had no leader for some seconds.
+  std::vector<forecast::AdmittedMinimum> minimums;  ///< Without those that a booking covers.
+  std::vector<BookedLoad> bookings;
+  std::vector<std::string> problems;  ///< One for each part that could not be read.
 };
 
-/// Reads the ledgers of all regions from their leaders.
-ClusterMinimums read_minimums(const ClusterClient& client, const Network& network);
+/// Reads the ledgers of all regions from their leaders, and from the registry the bookings that
+/// have not ended by `change_epoch`.
+ClusterMinimums read_minimums(const ClusterClient& client, const Deployment& deployment,
+                              Epoch change_epoch);
 
 }  // namespace skylease::operations

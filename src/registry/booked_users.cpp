@@ -6,11 +6,27 @@ namespace {
 /// A terminal that stops is charged at its position this long after its booking has left it behind.
 constexpr Epoch review_interval_epochs = 5s / epoch_duration;
 
+}  // namespace
+
 BookedLoad decode_booked_load(const wire::Booking& booking) {
   return {make_booked_load(make_entry(booking)), customer::decode_itinerary(booking.itinerary())};
 }
 
-}  // namespace
+bool covers_load(const BookedLoad& booked, const LedgerEntry& entry) {
+  const AdmissionLoad& load = booked.load;
+  return customer::covers_terms(load.terms, entry.terms) && entry.loss_db <= load.loss_db &&
+         entry.uplink_loss.steps <= load.uplink_loss.steps;
+}
+
+bool covers_position(const BookedLoad& booked, const LedgerEntry& entry, Epoch epoch) {
+  // A region states a position only when the tile changes.
+  return booked.itinerary.contains(get_tile_centre(entry.tile), epoch, max_tile_radius_km);
+}
+
+void BookedUsers::set_replaced_load(UserId user, const std::optional<AdmissionLoad>& load) {
+  const auto shared_load = load ? std::make_shared<const AdmissionLoad>(*load) : nullptr;
+  for (Booking& booking : users_.at(user).bookings) booking.booked.replaced_load = shared_load;
+}
 
 void BookedUsers::add_booking(UserId user, Booking booking) {
   Booking& stored = users_[user].bookings.emplace_back(std::move(booking));
@@ -112,12 +128,8 @@ std::optional<AdmissionReason> BookedUsers::find_cover(const LedgerEntry& entry,
   const auto found = users_.find(entry.user);
   if (found == users_.end() || entry.rain_loss_db > fade_margin_db_) return std::nullopt;
   for (const Booking& booking : found->second.bookings) {
-    const auto& [load, itinerary] = booking.booked;
-    // A region states a position only when the tile changes.
-    if (customer::covers_terms(load.terms, entry.terms) && entry.loss_db <= load.loss_db &&
-        entry.uplink_loss.steps <= load.uplink_loss.steps &&
-        (booking.id == 0 ||
-         itinerary.contains(get_tile_centre(entry.tile), epoch, max_tile_radius_km))) {
+    if (covers_load(booking.booked, entry) &&
+        (booking.id == 0 || covers_position(booking.booked, entry, epoch))) {
       return booking.is_unprotected ? AdmissionReason::unprotected : AdmissionReason::none;
     }
   }

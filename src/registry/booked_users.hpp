@@ -26,6 +26,9 @@ class BookedUsers {
         routes_(std::move(routes)),
         end_epoch_(get_epoch(run_end)) {}
 
+  bool has_bookings(UserId user) const { return users_.contains(user); }
+  /// Sets `BookedLoad::replaced_load` of the bookings of `user`, which has some.
+  void set_replaced_load(UserId user, const std::optional<AdmissionLoad>& load);
   bool is_empty() const { return users_.empty() && !routes_; }
   /// Returns the sum of the minimums of all bookings that have not ended.
   std::uint64_t get_booked_rate_bps() const { return booked_rate_bps_; }
@@ -94,5 +97,11 @@ inline AdmissionLoad make_booked_load(const LedgerEntry& entry) {
           .is_moving = true,
           .uplink_loss = entry.uplink_loss};
 }
+
+BookedLoad decode_booked_load(const wire::Booking& booking);
+/// Whether `booked` reserves the terms of `entry` at its loss without rain.
+bool covers_load(const BookedLoad& booked, const LedgerEntry& entry);
+/// Whether `booked` includes the tile of `entry` in `epoch`.
+bool covers_position(const BookedLoad& booked, const LedgerEntry& entry, Epoch epoch);
 
 }  // namespace skylease::registry

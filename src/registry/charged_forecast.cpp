@@ -54,6 +54,16 @@ void ChargedForecast::update_load(Charge& charge) {
       arrival && arrival != &charge && arrival->entry.get_version() >= entry.get_version();
   replace_load(charge, is_superseded ? std::nullopt : std::optional(make_load(entry)),
                bookings_.find_cover(entry, epoch_).has_value());
+  update_replaced_load(entry.user);
+}
+
+void ChargedForecast::update_replaced_load(UserId user) {
+  if (!bookings_.has_bookings(user)) return;
+  std::optional<AdmissionLoad> load;
+  for (const Charge* const charge : list_charges(user)) {
+    if (charge->load && !charge->is_booked) load = charge->load;
+  }
+  bookings_.set_replaced_load(user, load);
 }
 
 boost::container::small_vector<ChargedForecast::Charge*, 2> ChargedForecast::list_charges(
@@ -115,6 +125,7 @@ void ChargedForecast::store_charge(RegionId region, const LedgerEntry& entry,
   } else {
     replace_load(charge, std::nullopt);
     own.charges.erase(user);
+    update_replaced_load(user);
     if (!bookings_.is_empty() && list_charges(user).empty())
       bookings_.update_route(user, nullptr, epoch_);
   }

@@ -82,6 +82,7 @@ class ChargedForecast {
                                               const BookedLoad& route);
   void hold_booked_request(RegionId region, const LedgerEntry& request);
   void update_load(Charge& charge);
+  void update_replaced_load(UserId user);
   /// Returns the regions whose charges of `user` name a destination.
   boost::container::small_vector<RegionId, 2> list_sources(UserId user) const;
   /// Stores `entry`, or ends the charge. `added_load` is one that the forecast has just admitted.

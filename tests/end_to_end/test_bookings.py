@@ -7,9 +7,34 @@ import skylease
 
 from lasting_cluster import USER_COUNT, Cluster, write_scenario
 from process_cluster import TIMEOUT_S, wait_until
+from ring_cluster import read_samples, start_ring
 
 TERMS = {"min_rate_bps": 20_000_000}
 DAY_S = 86_400
+EVERY_FOURTH_SATELLITE = [f"satellite:{index}" for index in range(1, 49, 4)]
+PORT = """
+shells = [{{ satellites = 48, planes = 1, phasing = 0, inclination_deg = 1 }}]
+gateways = [{{ lat_deg = 0, lon_deg = 9 }}, {{ lat_deg = 4, lon_deg = 22 }}]
+run = {{ duration_s = 6300 }}
+
+[[populations]]
+name = "ships"
+kind = "ship"
+count = 20
+area = {{ lat_deg = 0, lon_deg = -20, radius_km = 10 }}
+heading_deg = 90
+speed_kmh = 2000
+book_route = {book_route}
+min_rate_kbps = 5000
+arrival_s = [{ship_arrival_s}, {ship_arrival_s}]
+
+[[populations]]
+name = "buyers"
+count = 40
+area = {{ lat_deg = 0, lon_deg = 10, radius_km = 10 }}
+min_rate_kbps = 5000
+arrival_s = [4, 8]
+"""
 
 
 @pytest.fixture(scope="module")
@@ -100,3 +125,69 @@ def test_bookings_hold_through_a_voyage_and_a_restore(cluster, tmp_path):
         client.cancel_booking(call.id)
         assert client.quote_itinerary(large_terms, stay).fits
         assert list(client.list_bookings(user=ships[1].user)) == []
+
+
+def test_retirement_needs_room_for_the_bookings(program, tmp_path):
+    with start_ring(program, tmp_path) as (cluster, client):
+        stay = make_stay(client, 130, 20 * DAY_S, 21 * DAY_S)
+        count = client.quote_itinerary(TERMS, stay).max_count
+        ships = [client.create_terminal(0, 130) for _ in range(count)]
+        # This ship is admitted in the port that it books, and must count only once there.
+        ships[0].request_admission(**TERMS, timeout_s=TIMEOUT_S)
+        for ship in reversed(ships):
+            client.create_booking(ship.user, TERMS, stay)
+        wait_until(lambda: cluster.get_status()["shortfalls"] == [])
+
+        error = cluster.read_error("apply", "--retire", *EVERY_FOURTH_SATELLITE)
+        assert f"of {count} minimums do not fit near latitude" in error
+        changes = cluster.run_command("apply", "--force", "--at", 36_000,
+                                      "--retire", *EVERY_FOURTH_SATELLITE)
+        [loss] = [each for each in changes["losses"] if each["kind"] == "capacity"]
+        assert loss["lon_deg"] == pytest.approx(130, abs=0.6)
+        assert stay["start_s"] <= loss["time_s"] <= stay["end_s"]
+
+        wait_until(lambda: cluster.get_status()["shortfalls"])
+        [shortfall] = cluster.get_status()["shortfalls"]
+        assert shortfall["minimum_count"] == count
+        assert shortfall["count"] == pytest.approx(loss["count"], abs=1)
+        assert stay["start_s"] <= shortfall["time_s"] <= stay["end_s"]
+        wait_until(lambda: sum(read_samples(client, "skylease_shortfall_minimums")) > 0)
+
+
+def test_retirement_keeps_the_protection_of_booked_routes(program, tmp_path):
+    ships = """
+[[populations]]
+name = "ships"
+kind = "ship"
+count = 2
+area = { lat_deg = 0, lon_deg = 100, radius_km = 1 }
+heading_deg = 0
+speed_kmh = 2
+book_route = true
+min_rate_kbps = 128
+arrival_s = [0, 0.5]
+"""
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path, suffix=ships)) as cluster:
+        cluster.start_cluster()
+        cluster.wait_until_healthy(USER_COUNT + 2)
+        # One satellite less leaves two in view of the equator, but not of the route's far end.
+        changes = cluster.run_command("apply", "--force", "--retire", "satellite:1")
+        [loss] = [each for each in changes["losses"] if each["kind"] == "protection"]
+        assert loss["count"] == 2 and loss["lat_deg"] > 1 and loss["time_s"] > DAY_S
+
+
+def test_capacity_counts_booked_routes(run_skylease, tmp_path):
+    def estimate_capacity(population, book_route, ship_arrival_s=0):
+        path = tmp_path / "port.toml"
+        path.write_text(PORT.format(book_route=book_route, ship_arrival_s=ship_arrival_s))
+        arguments = ("capacity", path, "--population", population, "--horizon-h", 0, "--json")
+        return json.loads(run_skylease(*arguments).stdout)
+
+    port_capacity = estimate_capacity("buyers", "false")["capacity"]
+    buyers = estimate_capacity("buyers", "true")
+    assert buyers["capacity"] == pytest.approx(port_capacity - 20, abs=6)
+    assert estimate_capacity("ships", "false", 10)["capacity"] > port_capacity - 20
+    ships = estimate_capacity("ships", "true", 10)
+    assert ships["capacity"] == pytest.approx(port_capacity - 40, abs=6)
+    # The first tile on the route that shares beams with the port refuses.
+    assert 2 < ships["tightest"]["lon_deg"] < 11

@@ -223,7 +223,7 @@ forecast::ChangeImpact assess_change(const Network& before, const Network& after
                                      const ServiceTerms& terms = large_terms) {
   const std::vector<forecast::AdmittedMinimum> minimums(count,
                                                         {make_load(terms, position), position});
-  return forecast::assess_network_change(before, after, {}, minimums, 100);
+  return forecast::assess_network_change(before, after, {}, minimums, {}, 100);
 }
 
 TEST(ChangeImpact, ReportsOnlyWhatTheChangeMakesWorse) {

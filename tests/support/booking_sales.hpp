@@ -72,12 +72,19 @@ class BookingSales {
       forecast_.advance_epoch(++epoch_);
   }
 
+  /// Returns the result of the first background search. Call it once.
+  std::vector<Shortfall> monitor_shortfalls() {
+    while (!forecast_.monitor_shortfalls()) forecast_.advance_epoch(++epoch_);
+    return forecast_.monitor_shortfalls().value();
+  }
+
   /// Returns the share that all sales are of what fits in the same ratio, at their tightest instant
   /// within `duration`. Bookings count at their nominal positions.
   double compute_share_of_optimum(Duration duration) const {
     const auto get_classes = [this](Epoch epoch) {
       std::map<TileId, int> counts = resident_counts_;
-      for (const auto& [load, itinerary] : bookings_) {
+      for (const BookedLoad& booking : bookings_) {
+        const Itinerary& itinerary = booking.itinerary;
         if (itinerary.get_epochs().contains(epoch))
           ++counts[get_tile(itinerary.get_position(epoch))];
       }

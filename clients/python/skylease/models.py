@@ -58,8 +58,9 @@ class Bottleneck:
 
 @dataclass(frozen=True)
 class TerminalState:
-    """`is_stale` marks a cached state that can lack confirmed changes. With `is_host_silent`, the
-    links and a suspension are unknown. `uplink_rate_bps` is what the working grants can send.
+    """`is_stale` marks a cached state that can lack confirmed changes, or an admission that the
+    registry has not committed yet. With `is_host_silent`, the links and a suspension are unknown.
+    `uplink_rate_bps` is what the working grants can send.
     """
 
     time_s: float

@@ -64,4 +64,19 @@ void read_minimums(const Network& network, ProcessObserver& observer, const nloh
             replicas);
 }
 
+void read_bookings(NodeAddress agent, ProcessObserver& observer, const nlohmann::json& request,
+                   const OperatorSocket::Responder& respond) {
+  wire::NodeQuery query;
+  wire::BookingListing& listing = *query.mutable_host()->mutable_booking()->mutable_list_bookings();
+  listing.set_first_id(request.at("first_id"));
+  listing.set_max_count(std::numeric_limits<std::uint32_t>::max());
+  observer.send_query(agent, query, [respond](const wire::NodeAnswer& answer) {
+    respond([&]() -> nlohmann::json {
+      if (!answer.host().has_booking()) return nullptr;
+      const std::string bytes = answer.host().booking().SerializeAsString();
+      return std::vector<std::uint8_t>(bytes.begin(), bytes.end());
+    });
+  });
+}
+
 }  // namespace skylease::runtime

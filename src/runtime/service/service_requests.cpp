@@ -54,6 +54,10 @@ void Service::accept_request(const Json& request, const Responder& respond) {
   if (changes_.handle_request(request, respond) || peers_.handle_request(request, respond)) return;
   if (request["command"] == "read_minimums")
     return read_minimums(deployment_.network, observer_, request, respond);
+  if (request["command"] == "read_bookings") {
+    return read_bookings({Role::api_agent, environment_.get_host_index()}, observer_, request,
+                         respond);
+  }
   if (request["command"] == "restart") return accept_restart(request, respond);
   disk_requests_.emplace_back([=, this] {
     try {
