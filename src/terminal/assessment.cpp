@@ -12,8 +12,6 @@ namespace {
 
 /// Powers of two, descending.
 constexpr std::array<Epoch, 3> horizon_epochs = {128, 32, 8};
-/// The best beam's signal dips between two beams. From this CQI it cannot dip to 0.
-constexpr Cqi dip_tolerant_cqi = 4;
 
 }  // namespace
 
@@ -73,6 +71,11 @@ Epoch LinkAssessor::find_horizon(Radio& radio, const Link& link, BeamMask beams,
 Epoch LinkAssessor::find_signal_horizon(const Link& link) const {
   const UserId user = link.grant.user;
   const Epoch epoch = clock_.get_current_epoch();
+  constexpr Epoch max_horizon = horizon_epochs.front();
+  if (link.grant.floor.unit_count == 0 &&
+      radio_.has_lasting_signal(user, link.node, epoch, get_test_epoch(epoch, max_horizon))) {
+    return max_horizon;
+  }
   const Cqi cqi = radio_.get_cqi(user, link.node, all_beams, epoch);
   if (cqi >= dip_tolerant_cqi) return find_horizon(radio_, link, all_beams, dip_tolerant_cqi);
   // A weak signal lasts as long as that of one beam, so rain causes no review in every epoch.

@@ -31,6 +31,9 @@ class FloorRadio : public Radio {
     return radio_.get_beams(user, node, epoch);
   }
   Cqi get_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch epoch) override;
+  bool has_signal(UserId user, AccessNodeId node, Epoch epoch) override {
+    return radio_.has_signal(user, node, epoch);
+  }
   std::vector<AccessNodeId> find_candidate_nodes(UserId user) override {
     return radio_.find_candidate_nodes(user);
   }

@@ -15,6 +15,8 @@
 namespace skylease::terminal {
 
 inline constexpr BeamMask all_beams = ~BeamMask{0};
+/// The best beam's signal dips between two beams. From this CQI it cannot dip to 0.
+inline constexpr Cqi dip_tolerant_cqi = 4;
 
 /// Returns the first multiple of `horizon`, a power of two, after `epoch + horizon`. Predictions
 /// use such epochs so that all terminals share a few satellite positions.
@@ -80,8 +82,15 @@ class Radio {
     return cqi;
   }
 
-  bool has_signal(UserId user, AccessNodeId node, Epoch epoch) {
+  /// An override of these two only saves evaluating the channel.
+  virtual bool has_signal(UserId user, AccessNodeId node, Epoch epoch) {
     return get_cqi(user, node, all_beams, epoch) > 0;
+  }
+  /// True only if `has_signal` holds from the current `epoch` to `last_epoch`, at the current loss.
+  /// A weak signal can last although the result is false.
+  virtual bool has_lasting_signal(UserId user, AccessNodeId node, Epoch epoch, Epoch last_epoch) {
+    return get_cqi(user, node, all_beams, epoch) >= dip_tolerant_cqi &&
+           get_cqi(user, node, all_beams, last_epoch) >= dip_tolerant_cqi;
   }
 };
 

@@ -58,15 +58,14 @@ void WorldRadio::extend_users(std::uint32_t end_user) {
     if (std::exchange(previous_vehicle, profile.vehicle) != profile.vehicle) {
       vehicles_.push_back(tracker_.make_vehicle(user));
     }
-    antennas_.push_back(
-        {static_cast<std::uint32_t>(vehicles_.size() - 1), profile.get_lasting_loss_db(network_)});
-    terminal_type_numbers_.push_back(profile.terminal_type_number);
+    antennas_.push_back({.vehicle_index = static_cast<std::uint32_t>(vehicles_.size() - 1),
+                         .loss_db = profile.get_lasting_loss_db(network_),
+                         .terminal_type_number = profile.terminal_type_number});
   }
 }
 
 void WorldRadio::schedule_move(UserId user, Epoch epoch, bool has_moved) {
-  if (std::uint32_t& index = antennas_[to_index(user) - first_user_].vehicle_index;
-      index == placeholder_index) {
+  if (std::uint32_t& index = get_antenna(user).vehicle_index; index == placeholder_index) {
     index = vehicles_.size();
     vehicles_.emplace_back();
   }
@@ -80,8 +79,8 @@ void WorldRadio::schedule_move(UserId user, Epoch epoch, bool has_moved) {
 void WorldRadio::update_loss(UserId user) {
   if (network_.terminal_types.empty()) return;
   const UserProfile profile = world_.get_user(user);
-  antennas_[to_index(user) - first_user_].loss_db = profile.get_lasting_loss_db(network_);
-  terminal_type_numbers_[to_index(user) - first_user_] = profile.terminal_type_number;
+  get_antenna(user).loss_db = profile.get_lasting_loss_db(network_);
+  get_antenna(user).terminal_type_number = profile.terminal_type_number;
 }
 
 void WorldRadio::remove_vehicle(UserId user) {
@@ -89,8 +88,8 @@ void WorldRadio::remove_vehicle(UserId user) {
   if (index == placeholder_index) return;
   // On a customer host, `Vehicle::user` is the only user of its vehicle.
   vehicles_[index] = vehicles_.back();
-  antennas_[to_index(vehicles_[index].user) - first_user_].vehicle_index = index;
-  antennas_[to_index(user) - first_user_].vehicle_index = placeholder_index;
+  get_antenna(vehicles_[index].user).vehicle_index = index;
+  get_antenna(user).vehicle_index = placeholder_index;
   vehicles_.pop_back();
   if (vehicles_.size() < vehicles_.capacity() / 4) vehicles_.shrink_to_fit();
 }
@@ -136,6 +135,7 @@ void WorldRadio::add_booking(const Vehicle& vehicle, terminal::Observation& obse
 
 void WorldRadio::handle_network_change() {
   nearby_nodes_.clear();
+  for (Antenna& antenna : antennas_) antenna.lasting_signals = {};
   for (Vehicle& vehicle : vehicles_) {
     // A terminal can have reached this host before the update that adds its type.
     if (vehicle.is_external && &vehicle != &vehicles_[placeholder_index]) update_loss(vehicle.user);
@@ -203,8 +203,7 @@ std::optional<double> WorldRadio::get_best_snr_db(const Vehicle& vehicle, Access
 
 float WorldRadio::get_uplink_loss_db(UserId user) const {
   if (network_.terminal_types.empty()) return 0;
-  return network_.get_terminal_type(terminal_type_numbers_[to_index(user) - first_user_])
-      .get_uplink_loss_db();
+  return network_.get_terminal_type(get_antenna(user).terminal_type_number).get_uplink_loss_db();
 }
 
 terminal::Observation WorldRadio::get_observation(UserId user) {
@@ -255,6 +254,26 @@ Cqi WorldRadio::get_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch ep
   }
   const std::optional<double> snr_db = get_best_snr_db(vehicle, node, beams, epoch);
   return snr_db ? get_true_satellite_cqi(*snr_db, loss_db, vehicle.fade) : 0;
+}
+
+bool WorldRadio::has_signal(UserId user, AccessNodeId node, Epoch epoch) {
+  return (epoch >= epoch_ && get_antenna(user).lasting_signals.contains(node, epoch)) ||
+         Radio::has_signal(user, node, epoch);
+}
+
+bool WorldRadio::has_lasting_signal(UserId user, AccessNodeId node, Epoch epoch, Epoch last_epoch) {
+  LastingSignals& signals = get_antenna(user).lasting_signals;
+  if (signals.contains(node, last_epoch)) return true;
+  // An entry had `dip_tolerant_cqi` at its end, so it can be extended from there.
+  const bool is_lasting =
+      signals.contains(node, epoch)
+          ? get_cqi(user, node, terminal::all_beams, last_epoch) >= terminal::dip_tolerant_cqi
+          : Radio::has_lasting_signal(user, node, epoch, last_epoch);
+  if (!is_lasting) return false;
+  // The tile and the fade hold until `expiry_epoch`, unless a command moves the vehicle.
+  if (const Vehicle& vehicle = get_vehicle(user); !vehicle.is_external && !vehicle.is_moving())
+    signals.insert_signal(node, std::min(last_epoch + 1, vehicle.expiry_epoch));
+  return true;
 }
 
 std::vector<AccessNodeId> WorldRadio::find_candidate_nodes(UserId user) {

@@ -8,6 +8,7 @@
 
 #include "terminal/radio.hpp"
 #include "terminal/terminal_group.hpp"
+#include "terminal_host/lasting_signals.hpp"
 #include "terminal_host/vehicle_tracker.hpp"
 #include "topology/coverage.hpp"
 
@@ -44,11 +45,15 @@ class WorldRadio : public terminal::Radio {
   BeamMask get_beams(UserId user, AccessNodeId node, Epoch epoch) override;
   Cqi get_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch epoch) override;
   std::vector<AccessNodeId> find_candidate_nodes(UserId user) override;
+  bool has_signal(UserId user, AccessNodeId node, Epoch epoch) override;
+  bool has_lasting_signal(UserId user, AccessNodeId node, Epoch epoch, Epoch last_epoch) override;
 
  private:
   struct Antenna {
     std::uint32_t vehicle_index = 0;
     float loss_db = 0;  ///< See `UserProfile::get_lasting_loss_db`.
+    LastingSignals lasting_signals;
+    std::uint8_t terminal_type_number = 0;
   };
 
   struct SignalKey {
@@ -71,6 +76,7 @@ class WorldRadio : public terminal::Radio {
   /// highest penalty until `epoch`.
   std::optional<double> get_best_snr_db(const Vehicle& vehicle, AccessNodeId satellite,
                                         BeamMask beams, Epoch epoch);
+  Antenna& get_antenna(UserId user) { return antennas_[to_index(user) - first_user_]; }
   const Antenna& get_antenna(UserId user) const { return antennas_[to_index(user) - first_user_]; }
   float get_uplink_loss_db(UserId user) const;
   /// An external `user` gets its terminal type after its antenna exists.
@@ -90,7 +96,6 @@ class WorldRadio : public terminal::Radio {
   boost::unordered_flat_map<TileId, std::vector<AccessNodeId>> nearby_nodes_;
   boost::unordered_flat_map<UserId, std::uint32_t> booked_epochs_;  ///< Of external users.
   std::vector<Antenna> antennas_;
-  std::vector<std::uint8_t> terminal_type_numbers_;  ///< One for each of `antennas_`.
   std::vector<Vehicle> vehicles_;  ///< The first is shared by the users without a vehicle.
   boost::unordered_flat_map<std::pair<AccessNodeId, Epoch>, std::optional<SatelliteFrame>> frames_;
   std::array<CachedSignal, 4096> signals_;  ///< A direct-mapped cache.
