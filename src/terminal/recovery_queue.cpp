@@ -220,7 +220,7 @@ void RecoveryQueue::add_lost_node(Terminal& terminal, AccessNodeId node) {
   auto& lost_nodes = terminal.lost_nodes;
   const auto previous = std::ranges::find(lost_nodes, node, &LostNode::node);
   if (previous != lost_nodes.end()) lost_nodes.erase(previous);
-  if (lost_nodes.size() == lost_nodes.capacity()) lost_nodes.erase(lost_nodes.begin());
+  if (lost_nodes.size() == max_links_per_user) lost_nodes.erase(lost_nodes.begin());
   lost_nodes.push_back({node, clock_.get_time()});
 }
 

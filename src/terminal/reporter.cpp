@@ -81,6 +81,7 @@ void Reporter::update_lost_nodes(Terminal& terminal) {
             radio_.has_signal(terminal.user, lost.node, clock_.get_current_epoch()));
   });
   terminal.lost_nodes.erase(obsolete.begin(), obsolete.end());
+  if (terminal.lost_nodes.empty()) terminal.lost_nodes.shrink_to_fit();
 }
 
 void Reporter::update_recovery(Terminal& terminal, const Assessment& assessment) {

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <boost/container/static_vector.hpp>
+#include <boost/container/options.hpp>
+#include <boost/container/vector.hpp>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -115,6 +116,11 @@ struct LostNode {
   Time time{};
 };
 
+/// At most `max_links_per_user`. Nearly all terminals have none, so they are not stored inline.
+using LostNodes = boost::container::vector<
+    LostNode, void,
+    boost::container::vector_options_t<boost::container::stored_size<std::uint8_t>>>;
+
 enum class Priority : std::uint8_t { none, routine, urgent };
 
 /// Written by `Reporter` and `UplinkSender`. Others only call `Terminal::mark_changed`.
@@ -166,7 +172,7 @@ struct Terminal {
   bool minimum_served = false;
   ServiceStatus service;
   ReportState report;
-  boost::container::static_vector<LostNode, max_links_per_user> lost_nodes;
+  LostNodes lost_nodes;
 
   bool is_admitted() const { return admission.phase == Phase::admitted; }
   /// True from a refusal until the next transmission.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <functional>
 #include <memory>
 #include <ranges>
