@@ -60,59 +60,73 @@ std::uint32_t hash_covering_cells(const Network& network, const Vec3& position) 
 
 Vehicle VehicleTracker::make_vehicle(UserId user) const {
   const Population& population = world_.get_populations()[world_.get_population_index(user)];
-  return {.user = user,
-          .speed_km_per_epoch = static_cast<float>(to_km_per_epoch(population.spec.speed_kmh)),
-          .is_external = population.spec.external,
-          .is_booked = population.spec.book_route};
+  const Motion motion{
+      .speed_km_per_epoch = static_cast<float>(to_km_per_epoch(population.spec.speed_kmh)),
+      .is_external = population.spec.external,
+      .is_booked = population.spec.book_route};
+  const bool is_fixed = !motion.is_moving() && !motion.is_external && !motion.is_booked;
+  return {.user = user, .motion = is_fixed ? nullptr : std::make_unique<Motion>(motion)};
 }
 
 const Vec3& VehicleTracker::get_position(Vehicle& vehicle, Epoch epoch) const {
   // A further command can replace a move before it takes effect, so no prediction includes it.
-  if (vehicle.is_external) return vehicle.position;
-  const Epoch position_epoch = vehicle.is_moving() ? epoch : 0;
-  if (vehicle.position_epoch != position_epoch) {
+  if (!vehicle.motion || vehicle.motion->is_external) return vehicle.position;
+  Motion& motion = *vehicle.motion;
+  const Epoch position_epoch = motion.is_moving() ? epoch : 0;
+  if (motion.position_epoch != position_epoch) {
     vehicle.position = world_.get_position(vehicle.user, position_epoch);
-    vehicle.position_epoch = position_epoch;
+    motion.position_epoch = position_epoch;
   }
   return vehicle.position;
 }
 
 void VehicleTracker::update_vehicle(Vehicle& vehicle, Epoch epoch) {
-  if (vehicle.is_external) vehicle.position = world_.get_position(vehicle.user, epoch);
-  if (epoch >= vehicle.tile_expiry_epoch) update_tile(vehicle, epoch);
-  if (epoch >= vehicle.fade_expiry_epoch) update_fade(vehicle, epoch);
-  if (epoch >= vehicle.cell_expiry_epoch) update_cell_proximity(vehicle, epoch);
-  if (epoch < vehicle.move_epoch) vehicle.expire_at(vehicle.move_epoch);
+  if (!vehicle.motion) {
+    if (vehicle.expiry_epoch == Motion::expired) {
+      vehicle.position = world_.get_position(vehicle.user, 0);
+      vehicle.tile = get_tile(vehicle.position);
+      vehicle.tile_centre = get_tile_centre(vehicle.tile);
+    }
+    vehicle.expiry_epoch = update_fade(vehicle, epoch);
+    return;
+  }
+  Motion& motion = *vehicle.motion;
+  if (motion.is_external) vehicle.position = world_.get_position(vehicle.user, epoch);
+  if (epoch >= motion.tile_expiry_epoch) update_tile(vehicle, epoch);
+  if (epoch >= motion.fade_expiry_epoch) motion.fade_expiry_epoch = update_fade(vehicle, epoch);
+  if (epoch >= motion.cell_expiry_epoch) update_cell_proximity(vehicle, epoch);
+  if (epoch < motion.move_epoch) motion.expire_at(motion.move_epoch);
   vehicle.expiry_epoch =
-      std::min({vehicle.tile_expiry_epoch, vehicle.fade_expiry_epoch, vehicle.cell_expiry_epoch});
+      std::min({motion.tile_expiry_epoch, motion.fade_expiry_epoch, motion.cell_expiry_epoch});
 }
 
 void VehicleTracker::update_tile(Vehicle& vehicle, Epoch epoch) const {
-  const TileId expected_tile = vehicle.next_tile.value_or(vehicle.tile);
+  Motion& motion = *vehicle.motion;
+  const TileId expected_tile = motion.next_tile.value_or(vehicle.tile);
   vehicle.tile = get_tile(get_position(vehicle, epoch));
   vehicle.tile_centre = get_tile_centre(vehicle.tile);
-  vehicle.next_tile.reset();
-  if (vehicle.is_external || !vehicle.is_moving()) {
-    vehicle.tile_expiry_epoch = epoch + unlimited_epochs;
+  motion.next_tile.reset();
+  if (motion.is_external || !motion.is_moving()) {
+    motion.tile_expiry_epoch = epoch + unlimited_epochs;
     return;
   }
   const auto is_in_tile = [&](Epoch offset) {
     return world_.get_user_tile(vehicle.user, epoch + offset) == vehicle.tile;
   };
-  if (vehicle.tile_expiry_epoch == Vehicle::expired || vehicle.tile != expected_tile) {
+  if (motion.tile_expiry_epoch == Motion::expired || vehicle.tile != expected_tile) {
     const auto is_outside = [&](Epoch each) { return !is_in_tile(each - epoch); };
-    vehicle.crossing_epoch = std::max(vehicle.crossing_epoch, find_entry_epoch(epoch, is_outside));
+    motion.crossing_epoch = std::max(motion.crossing_epoch, find_entry_epoch(epoch, is_outside));
   }
   Epoch last_offset = 0;  // The vehicle is in the tile up to this offset from `epoch`.
   for (const Epoch step : {next_tile_epochs, Epoch{1}}) {
     while (last_offset < tile_search_epochs && is_in_tile(last_offset + step)) last_offset += step;
   }
-  vehicle.tile_expiry_epoch = epoch + last_offset + 1;
+  motion.tile_expiry_epoch = epoch + last_offset + 1;
   if (last_offset < next_tile_epochs) {
-    vehicle.next_tile = world_.get_user_tile(vehicle.user, vehicle.tile_expiry_epoch);
-    vehicle.crossing_epoch = vehicle.tile_expiry_epoch;
+    motion.next_tile = world_.get_user_tile(vehicle.user, motion.tile_expiry_epoch);
+    motion.crossing_epoch = motion.tile_expiry_epoch;
   } else {
-    vehicle.tile_expiry_epoch -= next_tile_epochs;
+    motion.tile_expiry_epoch -= next_tile_epochs;
   }
 }
 
@@ -129,58 +143,61 @@ void VehicleTracker::locate_fades(Epoch epoch) {
   }
 }
 
-void VehicleTracker::update_fade(Vehicle& vehicle, Epoch epoch) {
+Epoch VehicleTracker::update_fade(Vehicle& vehicle, Epoch epoch) {
   if (fades_epoch_ != epoch) locate_fades(epoch);
   const Vec3& position = get_position(vehicle, epoch);
   vehicle.fade = get_fade(active_fades_, position);
-  vehicle.fade_expiry_epoch = epoch + unlimited_epochs;
+  const float speed_km_per_epoch = vehicle.get_motion().speed_km_per_epoch;
+  Epoch expiry_epoch = epoch + unlimited_epochs;
   for (const RemainingFade& fade : remaining_fades_) {
     const double edge_distance_km =
         std::abs(get_length(position - fade.shape.centre) - fade.shape.chord_km);
     const Epoch crossing_epoch =
-        epoch +
-        get_travel_epochs(edge_distance_km, vehicle.speed_km_per_epoch + fade.speed_km_per_epoch);
+        epoch + get_travel_epochs(edge_distance_km, speed_km_per_epoch + fade.speed_km_per_epoch);
     Epoch change_epoch = std::max(crossing_epoch, fade.start_epoch);
     if (fade.shape.covers_point(position)) {
       change_epoch =
           epoch < fade.start_epoch ? fade.start_epoch : std::min(crossing_epoch, fade.end_epoch);
     }
-    vehicle.fade_expiry_epoch = std::min(vehicle.fade_expiry_epoch, change_epoch);
+    expiry_epoch = std::min(expiry_epoch, change_epoch);
   }
+  return expiry_epoch;
 }
 
 void VehicleTracker::note_cell_entry(Vehicle& vehicle, const GroundCell& cell, Epoch epoch) const {
+  Motion& motion = *vehicle.motion;
   const auto is_outside = [&](Epoch each) {
     return !cell.covers_point(world_.get_position(vehicle.user, each));
   };
   // The vehicle crossed no edge before the previous result expired.
-  if (is_outside(epoch) || (vehicle.cell_expiry_epoch != Vehicle::expired &&
-                            !is_outside(std::max<Epoch>(vehicle.cell_expiry_epoch, 1) - 1)))
+  if (is_outside(epoch) || (motion.cell_expiry_epoch != Motion::expired &&
+                            !is_outside(std::max<Epoch>(motion.cell_expiry_epoch, 1) - 1)))
     return;
   const Epoch entry_epoch = find_entry_epoch(epoch, is_outside);
   if (cell.lifetime.contains(entry_epoch))
-    vehicle.crossing_epoch = std::max(vehicle.crossing_epoch, entry_epoch);
+    motion.crossing_epoch = std::max(motion.crossing_epoch, entry_epoch);
 }
 
 void VehicleTracker::update_cell_proximity(Vehicle& vehicle, Epoch epoch) const {
+  Motion& motion = *vehicle.motion;
   double step_km = std::numeric_limits<double>::infinity();
   // An external terminal can leave a cell without crossing its margin, and must report that.
-  vehicle.near_cell = vehicle.is_external;
-  if (vehicle.is_external && epoch >= vehicle.next_crossing_epoch)
-    vehicle.crossing_epoch = vehicle.next_crossing_epoch;
-  if (vehicle.is_external || vehicle.is_moving())
-    vehicle.cell_set_hash = hash_covering_cells(network_, get_position(vehicle, epoch));
-  if (vehicle.speed_km_per_epoch > 0) {
+  motion.near_cell = motion.is_external;
+  if (motion.is_external && epoch >= motion.next_crossing_epoch)
+    motion.crossing_epoch = motion.next_crossing_epoch;
+  if (motion.is_external || motion.is_moving())
+    motion.cell_set_hash = hash_covering_cells(network_, get_position(vehicle, epoch));
+  if (motion.speed_km_per_epoch > 0) {
     const Vec3& position = get_position(vehicle, epoch);
     for (const GroundCell& cell : network_.cells) {
       const double outside_km = get_length(position - cell.position) - cell.radius_km;
-      vehicle.near_cell |= outside_km <= cell_margin_km;
+      motion.near_cell |= outside_km <= cell_margin_km;
       if (outside_km <= 0) note_cell_entry(vehicle, cell, epoch);
       step_km = std::min(
           {step_km, std::abs(outside_km), std::max(outside_km - cell_margin_km, cell_step_km)});
     }
   }
-  vehicle.cell_expiry_epoch = epoch + get_travel_epochs(step_km, vehicle.speed_km_per_epoch);
+  motion.cell_expiry_epoch = epoch + get_travel_epochs(step_km, motion.speed_km_per_epoch);
 }
 
 }  // namespace skylease::terminal_host

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <limits>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -9,24 +10,18 @@
 
 namespace skylease::terminal_host {
 
-/// The true position and fade of the users of one vehicle. A fixed user's vehicle has speed 0.
-struct Vehicle {
+/// The state of a vehicle that has a route, a booking or an external position.
+struct Motion {
   static constexpr Epoch expired = std::numeric_limits<Epoch>::min();
 
-  Vec3 tile_centre;
-  Fade fade;
-  Epoch expiry_epoch = expired;     ///< The minimum of the three below.
   std::optional<TileId> next_tile;  ///< The tile from `tile_expiry_epoch` on.
   Epoch tile_expiry_epoch = expired;
   Epoch fade_expiry_epoch = expired;
   Epoch crossing_epoch = 0;       ///< See `terminal::Observation`.
   Epoch next_crossing_epoch = 0;  ///< Becomes `crossing_epoch` of an external terminal then.
   Epoch cell_expiry_epoch = expired;
-  Vec3 position;
   Epoch position_epoch = expired;
-  Epoch move_epoch = expired;  ///< An external terminal's position is constant from then on.
-  UserId user{};               ///< Any of its users.
-  TileId tile{};
+  Epoch move_epoch = expired;       ///< An external terminal's position is constant from then on.
   float speed_km_per_epoch = 0;     ///< An upper bound.
   std::uint32_t cell_set_hash = 0;  ///< See `terminal::Observation`.
   bool near_cell = false;           ///< Set for moving vehicles only.
@@ -35,8 +30,22 @@ struct Vehicle {
   bool has_moved = false;  ///< An external terminal has moved since it requested its admission.
 
   bool is_moving() const { return speed_km_per_epoch > 0 || has_moved; }
-  void expire_at(Epoch epoch) {
-    expiry_epoch = tile_expiry_epoch = fade_expiry_epoch = cell_expiry_epoch = epoch;
+  void expire_at(Epoch epoch) { tile_expiry_epoch = fade_expiry_epoch = cell_expiry_epoch = epoch; }
+};
+
+/// The true position and fade of the users of one vehicle. A fixed user has its own.
+struct Vehicle {
+  Vec3 tile_centre;
+  Fade fade;
+  Epoch expiry_epoch = Motion::expired;  ///< When the tile, the fade or the cells can change.
+  Vec3 position;
+  UserId user{};  ///< Any of its users.
+  TileId tile{};
+  std::unique_ptr<Motion> motion;  ///< Null for a fixed user, which halves its memory.
+
+  const Motion& get_motion() const {
+    static constexpr Motion no_motion;
+    return motion ? *motion : no_motion;
   }
 };
 
@@ -60,7 +69,8 @@ class VehicleTracker {
   };
 
   void update_tile(Vehicle& vehicle, Epoch epoch) const;
-  void update_fade(Vehicle& vehicle, Epoch epoch);
+  /// Returns the epoch in which the fade can next change.
+  Epoch update_fade(Vehicle& vehicle, Epoch epoch);
   void update_cell_proximity(Vehicle& vehicle, Epoch epoch) const;
   void note_cell_entry(Vehicle& vehicle, const GroundCell& cell, Epoch epoch) const;
   void locate_fades(Epoch epoch);

@@ -19,17 +19,16 @@ constexpr std::uint32_t placeholder_index = 0;
 /// Returns a vehicle that has no signal, and never expires.
 Vehicle make_placeholder_vehicle() {
   const Vec3 position = get_tile_centre(TileId{});
-  Vehicle vehicle{.tile_centre = position,
-                  .fade = {.blocked = true},
-                  .position = position,
-                  .is_external = true};
-  vehicle.expire_at(std::numeric_limits<Epoch>::max());
-  return vehicle;
+  return {.tile_centre = position,
+          .fade = {.blocked = true},
+          .expiry_epoch = std::numeric_limits<Epoch>::max(),
+          .position = position,
+          .motion = std::make_unique<Motion>(Motion{.is_external = true})};
 }
 
 TileId predict_tile(const Vehicle& vehicle, Epoch epoch) {
-  return epoch >= vehicle.tile_expiry_epoch ? vehicle.next_tile.value_or(vehicle.tile)
-                                            : vehicle.tile;
+  const Motion& motion = vehicle.get_motion();
+  return epoch >= motion.tile_expiry_epoch ? motion.next_tile.value_or(vehicle.tile) : vehicle.tile;
 }
 
 Vec3 predict_tile_centre(const Vehicle& vehicle, Epoch epoch) {
@@ -44,8 +43,8 @@ WorldRadio::WorldRadio(const Network& network, const World& world, terminal::Use
       world_(world),
       first_user_(users.first_user),
       tracker_(network, world),
-      coverage_(network),
-      vehicles_{make_placeholder_vehicle()} {
+      coverage_(network) {
+  vehicles_.push_back(make_placeholder_vehicle());
   antennas_.reserve(users.user_count);
   extend_users(users.first_user + users.user_count);
 }
@@ -71,8 +70,8 @@ void WorldRadio::schedule_move(UserId user, Epoch epoch, bool has_moved) {
   }
   Vehicle& vehicle = vehicles_[get_antenna(user).vehicle_index];
   vehicle = tracker_.make_vehicle(user);
-  vehicle.move_epoch = epoch;
-  vehicle.has_moved = has_moved;
+  vehicle.motion->move_epoch = epoch;
+  vehicle.motion->has_moved = has_moved;
   update_loss(user);
 }
 
@@ -87,7 +86,7 @@ void WorldRadio::remove_vehicle(UserId user) {
   const std::uint32_t index = get_antenna(user).vehicle_index;
   if (index == placeholder_index) return;
   // On a customer host, `Vehicle::user` is the only user of its vehicle.
-  vehicles_[index] = vehicles_.back();
+  std::swap(vehicles_[index], vehicles_.back());
   get_antenna(vehicles_[index].user).vehicle_index = index;
   get_antenna(user).vehicle_index = placeholder_index;
   vehicles_.pop_back();
@@ -95,13 +94,13 @@ void WorldRadio::remove_vehicle(UserId user) {
 }
 
 void WorldRadio::set_entry_epochs(UserId user, Epoch previous_epoch, Epoch entry_epoch) {
-  Vehicle& vehicle = vehicles_[get_antenna(user).vehicle_index];
-  vehicle.crossing_epoch = previous_epoch;
-  vehicle.next_crossing_epoch = entry_epoch;
+  Motion& motion = *vehicles_[get_antenna(user).vehicle_index].motion;
+  motion.crossing_epoch = previous_epoch;
+  motion.next_crossing_epoch = entry_epoch;
 }
 
 void WorldRadio::set_booked_epoch(UserId user, std::uint32_t epoch) {
-  vehicles_[get_antenna(user).vehicle_index].is_booked = epoch > 0;
+  vehicles_[get_antenna(user).vehicle_index].motion->is_booked = epoch > 0;
   if (epoch > 0) {
     booked_epochs_[user] = epoch;
   } else {
@@ -111,14 +110,15 @@ void WorldRadio::set_booked_epoch(UserId user, std::uint32_t epoch) {
 
 void WorldRadio::announce_tile(UserId user, TileId tile, Epoch epoch) {
   Vehicle& vehicle = get_vehicle(user);
-  vehicle.next_tile = tile;
-  vehicle.tile_expiry_epoch = epoch;
+  Motion& motion = *vehicle.motion;
+  motion.next_tile = tile;
+  motion.tile_expiry_epoch = epoch;
   vehicle.expiry_epoch = std::min(vehicle.expiry_epoch, epoch);
-  vehicle.crossing_epoch = vehicle.next_crossing_epoch = epoch;
+  motion.crossing_epoch = motion.next_crossing_epoch = epoch;
 }
 
 void WorldRadio::add_booking(const Vehicle& vehicle, terminal::Observation& observation) const {
-  if (vehicle.is_external) {
+  if (vehicle.get_motion().is_external) {
     observation.booked_epoch = booked_epochs_.at(vehicle.user);
     return;
   }
@@ -137,9 +137,11 @@ void WorldRadio::handle_network_change() {
   nearby_nodes_.clear();
   for (Antenna& antenna : antennas_) antenna.lasting_signals = {};
   for (Vehicle& vehicle : vehicles_) {
+    if (!vehicle.motion) continue;
+    Motion& motion = *vehicle.motion;
     // A terminal can have reached this host before the update that adds its type.
-    if (vehicle.is_external && &vehicle != &vehicles_[placeholder_index]) update_loss(vehicle.user);
-    if (vehicle.is_moving()) vehicle.expiry_epoch = vehicle.cell_expiry_epoch = Vehicle::expired;
+    if (motion.is_external && &vehicle != &vehicles_[placeholder_index]) update_loss(vehicle.user);
+    if (motion.is_moving()) vehicle.expiry_epoch = motion.cell_expiry_epoch = Motion::expired;
   }
 }
 
@@ -208,22 +210,23 @@ float WorldRadio::get_uplink_loss_db(UserId user) const {
 
 terminal::Observation WorldRadio::get_observation(UserId user) {
   Vehicle& vehicle = get_vehicle(user);
+  const Motion& motion = vehicle.get_motion();
   const float loss_db = get_antenna(user).loss_db;
   terminal::Observation observation{
       .position = tracker_.get_position(vehicle, epoch_),
       .tile = vehicle.tile,
-      .next_tile = vehicle.next_tile,
-      .crossing_epoch = vehicle.crossing_epoch,
+      .next_tile = motion.next_tile,
+      .crossing_epoch = motion.crossing_epoch,
       .satellite_loss_db = static_cast<float>(loss_db + vehicle.fade.rain_loss_db),
       .cell_loss_db = loss_db,
-      .moving = vehicle.is_moving(),
+      .moving = motion.is_moving(),
       .faded = vehicle.fade != Fade{},
-      .near_cell = vehicle.near_cell,
+      .near_cell = motion.near_cell,
       .expiry_epoch = vehicle.expiry_epoch,
-      .moves_on_command = vehicle.is_external,
-      .cell_set_hash = vehicle.cell_set_hash,
+      .moves_on_command = motion.is_external,
+      .cell_set_hash = motion.cell_set_hash,
       .uplink_loss_db = get_uplink_loss_db(user)};
-  if (vehicle.is_booked) add_booking(vehicle, observation);
+  if (motion.is_booked) add_booking(vehicle, observation);
   return observation;
 }
 
@@ -270,8 +273,8 @@ bool WorldRadio::has_lasting_signal(UserId user, AccessNodeId node, Epoch epoch,
           ? get_cqi(user, node, terminal::all_beams, last_epoch) >= terminal::dip_tolerant_cqi
           : Radio::has_lasting_signal(user, node, epoch, last_epoch);
   if (!is_lasting) return false;
-  // The tile and the fade hold until `expiry_epoch`, unless a command moves the vehicle.
-  if (const Vehicle& vehicle = get_vehicle(user); !vehicle.is_external && !vehicle.is_moving())
+  // The tile and the fade of a fixed user hold until `expiry_epoch`.
+  if (const Vehicle& vehicle = get_vehicle(user); !vehicle.motion)
     signals.insert_signal(node, std::min(last_epoch + 1, vehicle.expiry_epoch));
   return true;
 }

@@ -41,7 +41,9 @@ class WorldRadio : public terminal::Radio {
   void set_epoch(Epoch epoch) override;
   void prefetch_user(UserId user) const override;
   terminal::Observation get_observation(UserId user) override;
-  bool has_next_tile(UserId user) override { return get_vehicle(user).next_tile.has_value(); }
+  bool has_next_tile(UserId user) override {
+    return get_vehicle(user).get_motion().next_tile.has_value();
+  }
   BeamMask get_beams(UserId user, AccessNodeId node, Epoch epoch) override;
   Cqi get_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch epoch) override;
   std::vector<AccessNodeId> find_candidate_nodes(UserId user) override;
@@ -57,7 +59,7 @@ class WorldRadio : public terminal::Radio {
   };
 
   struct SignalKey {
-    Epoch epoch = Vehicle::expired;
+    Epoch epoch = Motion::expired;
     TileId tile{};
     AccessNodeId satellite{};
     /// From the current avoidance interval to that of `epoch`.
