@@ -71,11 +71,6 @@ Epoch LinkAssessor::find_horizon(Radio& radio, const Link& link, BeamMask beams,
 Epoch LinkAssessor::find_signal_horizon(const Link& link) const {
   const UserId user = link.grant.user;
   const Epoch epoch = clock_.get_current_epoch();
-  constexpr Epoch max_horizon = horizon_epochs.front();
-  if (link.grant.floor.unit_count == 0 &&
-      radio_.has_lasting_signal(user, link.node, epoch, get_test_epoch(epoch, max_horizon))) {
-    return max_horizon;
-  }
   const Cqi cqi = radio_.get_cqi(user, link.node, all_beams, epoch);
   if (cqi >= dip_tolerant_cqi) return find_horizon(radio_, link, all_beams, dip_tolerant_cqi);
   // A weak signal lasts as long as that of one beam, so rain causes no review in every epoch.
@@ -136,8 +131,11 @@ Epoch LinkAssessor::assess_grant(const Link& link, bool has_uplink_minimum,
 }
 
 /// The same for a link that is not held or has no units. Any map can change that.
-Epoch LinkAssessor::assess_unused_link(const Link& link, Assessment& assessment) const {
-  const Epoch signal_horizon = find_signal_horizon(link);
+Epoch LinkAssessor::assess_unused_link(const Link& link, bool has_lasting_signal,
+                                       Assessment& assessment) const {
+  const Epoch signal_horizon = has_lasting_signal && link.grant.floor.unit_count == 0
+                                   ? horizon_epochs.front()
+                                   : find_signal_horizon(link);
   if (link.grant.cqi == 0) return signal_horizon;
   const bool is_working = get_sustained_cqi(link, link.grant.beam, 1) >= link.grant.cqi;
   assessment.has_failing_modulation |= !is_working;
@@ -155,19 +153,24 @@ std::optional<Floor> LinkAssessor::find_failing_terms(const Link& link) const {
 
 Assessment LinkAssessor::assess_links(const Terminal& terminal) const {
   Assessment assessment;
+  const Epoch epoch = clock_.get_current_epoch();
   Epoch horizon = horizon_epochs.front();
   const bool has_uplink_minimum = terminal.admission.terms.get_min_uplink_bps() > 0;
   for (const Link& link : terminal.links) {
+    // It is tested for a link with units too, because the radio then answers later queries faster.
+    const bool has_lasting_signal = radio_.has_lasting_signal(
+        terminal.user, link.node, epoch, get_test_epoch(epoch, horizon_epochs.front()));
     assessment.has_link |= link.held;
     assessment.has_suspected_link |= link.held && nodes_.get_node(link.node).is_suspected();
     // The end of a claim uncovers the lease.
     assessment.has_failing_modulation |=
         link.grant.origin == GrantOrigin::restore && find_failing_terms(link);
     const bool has_grant = link.held && link.has_units() && link.grant.cqi > 0;
-    horizon = std::min(horizon, has_grant ? assess_grant(link, has_uplink_minimum, assessment)
-                                          : assess_unused_link(link, assessment));
+    horizon =
+        std::min(horizon, has_grant ? assess_grant(link, has_uplink_minimum, assessment)
+                                    : assess_unused_link(link, has_lasting_signal, assessment));
   }
-  assessment.expiry_epoch = clock_.get_current_epoch() + horizon;
+  assessment.expiry_epoch = epoch + horizon;
   return assessment;
 }
 

@@ -69,7 +69,7 @@ class LinkAssessor {
   Epoch find_horizon(Radio& radio, const Link& link, BeamMask beams, Cqi cqi) const;
   Epoch find_signal_horizon(const Link& link) const;
   Epoch assess_grant(const Link& link, bool has_uplink_minimum, Assessment& assessment) const;
-  Epoch assess_unused_link(const Link& link, Assessment& assessment) const;
+  Epoch assess_unused_link(const Link& link, bool has_lasting_signal, Assessment& assessment) const;
 
   const HostClock& clock_;
   Radio& radio_;

@@ -9,31 +9,37 @@
 
 namespace skylease::terminal_host {
 
-/// The access nodes that one user is known to hear, each from now until an epoch. It saves most
-/// evaluations of the channel. See journal/node-cost.md.
+/// The access nodes that one user is known to hear, each from now until an epoch. It saves half of
+/// the evaluations of the channel. See journal/node-cost.md.
 class LastingSignals {
  public:
-  /// `epoch` is the current one or later.
-  bool contains(AccessNodeId node, Epoch epoch) const {
-    for (std::size_t index = 0; index < capacity; ++index) {
-      if (nodes_[index] == node && std::max<Epoch>(epoch, 0) < end_epochs_[index]) return true;
-    }
-    return false;
+  struct Entry {
+    ShortEpoch end_epoch = min_end_epoch;
+    AccessNodeId node{};
+    bool has_penalty = false;  ///< In any interval from now until `end_epoch`.
+  };
+
+  /// Returns null unless the signal lasts until `epoch`, which is the current one or later.
+  const Entry* find_entry(AccessNodeId node, Epoch epoch) const {
+    const auto* const entry = std::ranges::find(entries_, node, &Entry::node);
+    return entry != entries_.end() && epoch < entry->end_epoch ? entry : nullptr;
   }
 
-  /// Replaces the entry of `node`, or else the one that ends first.
-  void insert_signal(AccessNodeId node, Epoch end_epoch) {
-    std::size_t index = std::ranges::find(nodes_, node) - nodes_.begin();
-    if (index == capacity) index = std::ranges::min_element(end_epochs_) - end_epochs_.begin();
-    nodes_[index] = node;
-    end_epochs_[index] = static_cast<std::uint32_t>(std::max<Epoch>(end_epoch, 0));
+  /// Replaces the entry of the same node, or else the one that ends first.
+  void insert_entry(const Entry& entry) {
+    auto* slot = std::ranges::find(entries_, entry.node, &Entry::node);
+    if (slot == entries_.end()) {
+      slot = std::ranges::min_element(entries_, {},
+                                      [](const Entry& each) -> Epoch { return each.end_epoch; });
+    }
+    *slot = entry;
   }
 
  private:
-  static constexpr std::size_t capacity = 3;
+  /// The lowest value of a `ShortEpoch`.
+  static constexpr Epoch min_end_epoch = -(Epoch{1} << 20);
 
-  std::array<std::uint32_t, capacity> end_epochs_{};
-  std::array<AccessNodeId, capacity> nodes_{};
+  std::array<Entry, 3> entries_;
 };
 
 }  // namespace skylease::terminal_host

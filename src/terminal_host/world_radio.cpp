@@ -13,6 +13,7 @@
 
 namespace skylease::terminal_host {
 namespace {
+const std::size_t cache_mask = atoi(getenv("CACHE") ?: "4096") - 1;  // TMP
 
 constexpr std::uint32_t placeholder_index = 0;
 
@@ -57,9 +58,9 @@ void WorldRadio::extend_users(std::uint32_t end_user) {
     if (std::exchange(previous_vehicle, profile.vehicle) != profile.vehicle) {
       vehicles_.push_back(tracker_.make_vehicle(user));
     }
-    antennas_.push_back({.vehicle_index = static_cast<std::uint32_t>(vehicles_.size() - 1),
-                         .loss_db = profile.get_lasting_loss_db(network_),
-                         .terminal_type_number = profile.terminal_type_number});
+    antennas_.push_back(
+        {static_cast<std::uint32_t>(vehicles_.size() - 1), profile.get_lasting_loss_db(network_)});
+    terminal_type_numbers_.push_back(profile.terminal_type_number);
   }
 }
 
@@ -79,7 +80,7 @@ void WorldRadio::update_loss(UserId user) {
   if (network_.terminal_types.empty()) return;
   const UserProfile profile = world_.get_user(user);
   get_antenna(user).loss_db = profile.get_lasting_loss_db(network_);
-  get_antenna(user).terminal_type_number = profile.terminal_type_number;
+  terminal_type_numbers_[to_index(user) - first_user_] = profile.terminal_type_number;
 }
 
 void WorldRadio::remove_vehicle(UserId user) {
@@ -170,8 +171,21 @@ void WorldRadio::prefetch_user(UserId user) const {
   prefetch_object(vehicles_[get_antenna(user).vehicle_index]);
 }
 
-std::optional<double> WorldRadio::get_best_snr_db(const Vehicle& vehicle, AccessNodeId satellite,
-                                                  BeamMask beams, Epoch epoch) {
+float WorldRadio::find_max_penalty_db(const SignalKey& key) {
+  float max_penalty_db = 0;
+  for (int count = 0; count <= key.interval_count; ++count) {
+    const float penalty_db = coverage_.get_penalty_db(
+        key.tile, key.satellite, key.epoch - count * avoidance_interval_epochs);
+    const bool ends_before_rise =
+        penalty_db == avoidance_penalty_db && count > 0 && count == key.interval_count;
+    if (!ends_before_rise) max_penalty_db = std::max(max_penalty_db, penalty_db);
+  }
+  return max_penalty_db;
+}
+
+auto WorldRadio::get_signal(UserId user, AccessNodeId satellite, BeamMask beams, Epoch epoch)
+    -> const CachedSignal& {
+  const Vehicle& vehicle = get_vehicle(user);
   const auto interval_count = static_cast<std::uint8_t>(
       std::max<Epoch>(0, (epoch - get_interval_start(epoch_)) / avoidance_interval_epochs));
   const SignalKey key{epoch, predict_tile(vehicle, epoch), satellite, interval_count, beams};
@@ -180,32 +194,29 @@ std::optional<double> WorldRadio::get_best_snr_db(const Vehicle& vehicle, Access
       mix_bits((std::uint64_t{to_index(key.tile)} << 44) ^
                (std::uint64_t{to_index(satellite)} << 28) ^ (folded_beams << 12) ^ epoch);
   CachedSignal& signal = signals_[hash % signals_.size()];
-  if (signal.key == key) return signal.snr_db;
+  if (signal.key == key) return signal;
   signal = {key};
   charge_work(Work::beam_signal);
   const std::optional<SatelliteFrame>& frame = get_frame(satellite, epoch);
-  if (!frame) return std::nullopt;
+  if (!frame) return signal;
   const Vec3 centre = predict_tile_centre(vehicle, epoch);
   for (BeamMask mask = beams & get_covering_beams(*frame, centre); mask != 0; mask &= mask - 1) {
     const double snr_db = get_clear_sky_snr_db(*frame, centre, std::countr_zero(mask));
     signal.snr_db = std::max(snr_db, signal.snr_db.value_or(snr_db));
   }
-  if (!signal.snr_db) return std::nullopt;
-  float max_penalty_db = 0;
-  for (int count = 0; count <= interval_count; ++count) {
-    const float penalty_db =
-        coverage_.get_penalty_db(key.tile, satellite, epoch - count * avoidance_interval_epochs);
-    const bool ends_before_rise =
-        penalty_db == avoidance_penalty_db && count > 0 && count == interval_count;
-    if (!ends_before_rise) max_penalty_db = std::max(max_penalty_db, penalty_db);
-  }
-  signal.snr_db = *signal.snr_db - max_penalty_db;
-  return signal.snr_db;
+  const auto* const lasting = get_antenna(user).lasting_signals.find_entry(satellite, epoch);
+  if (!signal.snr_db || (lasting != nullptr && !lasting->has_penalty && epoch >= epoch_))
+    return signal;
+  const float penalty_db = find_max_penalty_db(key);
+  signal.snr_db = *signal.snr_db - penalty_db;
+  signal.has_penalty = penalty_db > 0;
+  return signal;
 }
 
 float WorldRadio::get_uplink_loss_db(UserId user) const {
   if (network_.terminal_types.empty()) return 0;
-  return network_.get_terminal_type(get_antenna(user).terminal_type_number).get_uplink_loss_db();
+  return network_.get_terminal_type(terminal_type_numbers_[to_index(user) - first_user_])
+      .get_uplink_loss_db();
 }
 
 terminal::Observation WorldRadio::get_observation(UserId user) {
@@ -255,27 +266,31 @@ Cqi WorldRadio::get_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch ep
     return get_true_cell_cqi(cell, tracker_.get_position(vehicle, epoch),
                              loss_db - network_.get_max_receive_gain_db(), vehicle.fade);
   }
-  const std::optional<double> snr_db = get_best_snr_db(vehicle, node, beams, epoch);
+  const std::optional<double> snr_db = get_signal(user, node, beams, epoch).snr_db;
   return snr_db ? get_true_satellite_cqi(*snr_db, loss_db, vehicle.fade) : 0;
 }
 
 bool WorldRadio::has_signal(UserId user, AccessNodeId node, Epoch epoch) {
-  return (epoch >= epoch_ && get_antenna(user).lasting_signals.contains(node, epoch)) ||
+  return (epoch >= epoch_ &&
+          get_antenna(user).lasting_signals.find_entry(node, epoch) != nullptr) ||
          Radio::has_signal(user, node, epoch);
 }
 
 bool WorldRadio::has_lasting_signal(UserId user, AccessNodeId node, Epoch epoch, Epoch last_epoch) {
   LastingSignals& signals = get_antenna(user).lasting_signals;
-  if (signals.contains(node, last_epoch)) return true;
+  if (signals.find_entry(node, last_epoch) != nullptr) return true;
   // An entry had `dip_tolerant_cqi` at its end, so it can be extended from there.
   const bool is_lasting =
-      signals.contains(node, epoch)
+      signals.find_entry(node, epoch) != nullptr
           ? get_cqi(user, node, terminal::all_beams, last_epoch) >= terminal::dip_tolerant_cqi
           : Radio::has_lasting_signal(user, node, epoch, last_epoch);
   if (!is_lasting) return false;
   // The tile and the fade of a fixed user hold until `expiry_epoch`.
-  if (const Vehicle& vehicle = get_vehicle(user); !vehicle.motion)
-    signals.insert_signal(node, std::min(last_epoch + 1, vehicle.expiry_epoch));
+  if (const Vehicle& vehicle = get_vehicle(user); !vehicle.motion) {
+    signals.insert_entry({std::min(last_epoch + 1, vehicle.expiry_epoch), node,
+                          network_.is_satellite(node) &&
+                              get_signal(user, node, terminal::all_beams, last_epoch).has_penalty});
+  }
   return true;
 }
 

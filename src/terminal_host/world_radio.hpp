@@ -51,11 +51,10 @@ class WorldRadio : public terminal::Radio {
   bool has_lasting_signal(UserId user, AccessNodeId node, Epoch epoch, Epoch last_epoch) override;
 
  private:
-  struct Antenna {
+  struct alignas(32) Antenna {
     std::uint32_t vehicle_index = 0;
     float loss_db = 0;  ///< See `UserProfile::get_lasting_loss_db`.
     LastingSignals lasting_signals;
-    std::uint8_t terminal_type_number = 0;
   };
 
   struct SignalKey {
@@ -72,12 +71,13 @@ class WorldRadio : public terminal::Radio {
   struct CachedSignal {
     SignalKey key;
     std::optional<double> snr_db;
+    bool has_penalty = false;
   };
 
-  /// Returns the highest clear-sky SNR of the `beams` that cover the vehicle's tile, less the
-  /// highest penalty until `epoch`.
-  std::optional<double> get_best_snr_db(const Vehicle& vehicle, AccessNodeId satellite,
-                                        BeamMask beams, Epoch epoch);
+  /// The SNR is the highest clear-sky one of the `beams` that cover the tile of `user`, less the
+  /// highest penalty until `epoch`. The reference is valid until the next call.
+  const CachedSignal& get_signal(UserId user, AccessNodeId satellite, BeamMask beams, Epoch epoch);
+  float find_max_penalty_db(const SignalKey& key);
   Antenna& get_antenna(UserId user) { return antennas_[to_index(user) - first_user_]; }
   const Antenna& get_antenna(UserId user) const { return antennas_[to_index(user) - first_user_]; }
   float get_uplink_loss_db(UserId user) const;
@@ -98,9 +98,11 @@ class WorldRadio : public terminal::Radio {
   boost::unordered_flat_map<TileId, std::vector<AccessNodeId>> nearby_nodes_;
   boost::unordered_flat_map<UserId, std::uint32_t> booked_epochs_;  ///< Of external users.
   std::vector<Antenna> antennas_;
+  std::vector<std::uint8_t> terminal_type_numbers_;  ///< One for each of `antennas_`.
   std::vector<Vehicle> vehicles_;  ///< The first is shared by the users without a vehicle.
   boost::unordered_flat_map<std::pair<AccessNodeId, Epoch>, std::optional<SatelliteFrame>> frames_;
-  std::array<CachedSignal, 4096> signals_;  ///< A direct-mapped cache.
+  /// A direct-mapped cache. In a larger one, loading an entry costs as much as computing it.
+  std::array<CachedSignal, 512> signals_;
 };
 
 }  // namespace skylease::terminal_host
