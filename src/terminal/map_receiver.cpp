@@ -71,7 +71,8 @@ bool MapReceiver::handle_segment(AccessNodeId node, const wire::MapSegment& segm
   if (!part || segment.session() > clock_.get_current_epoch() + max_map_lead_epochs) return false;
 
   const auto [entry, is_new] = sessions_.try_emplace(node);
-  Session& session = entry->second;
+  if (is_new) entry->second = &session_storage_.emplace_back();
+  Session& session = *entry->second;
   if (is_new) session.false_alarms = TokenBucket(congestion_.get_limits().false_alarms_per_node);
   session.node = node;
   active_sessions_.try_emplace(node, &session);

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -131,7 +131,8 @@ class MapReceiver {
   RecoveryQueue& recoveries_;
   const MessageSender& sender_;
   TermCallback observe_term_;
-  std::map<AccessNodeId, Session> sessions_;
+  NodeStorage<Session> session_storage_;
+  boost::unordered_flat_map<AccessNodeId, Session*> sessions_;
   /// Those that can have a deadline. `sessions_` grows to the whole constellation within a day.
   boost::container::flat_map<AccessNodeId, Session*> active_sessions_;
   Time next_deadline_ = infinite_time;  ///< A lower bound of all deadlines for maps.

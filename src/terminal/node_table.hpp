@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/container/deque.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
-#include <memory>
 #include <utility>
 #include <vector>
 
@@ -9,6 +9,13 @@
 #include "topology/network.hpp"
 
 namespace skylease::terminal {
+
+/// Holds one value per access node at a fixed address. Separate allocations would each be on
+/// another page, and cost a TLB miss after every wake-up.
+template <typename Value>
+using NodeStorage =
+    boost::container::deque<Value, void,
+                            boost::container::deque_options_t<boost::container::block_size<32>>>;
 
 /// A map renewed the node's links in `renewed_epoch`, and the next usable one from `start_epoch`.
 struct Lapse {
@@ -68,20 +75,21 @@ class NodeTable {
  public:
   explicit NodeTable(const Network& network)
       : network_(network), nodes_(network.get_access_node_count()) {}
+  NodeTable(const NodeTable&) = delete;
 
   Bandwidth get_bandwidth(AccessNodeId node) const { return network_.get_bandwidth(node); }
 
   std::size_t get_node_count() const { return nodes_.size(); }
   void set_node_count(std::size_t node_count) { nodes_.resize(node_count); }
   NodeState& get_node(AccessNodeId node) {
-    std::unique_ptr<NodeState>& state = nodes_[to_index(node)];
-    if (!state) [[unlikely]]
-      state = std::make_unique<NodeState>();
+    NodeState*& state = nodes_[to_index(node)];
+    if (state == nullptr) [[unlikely]]
+      state = &states_.emplace_back();
     return *state;
   }
   const NodeState& get_node(AccessNodeId node) const {
-    const std::unique_ptr<NodeState>& state = nodes_[to_index(node)];
-    return state ? *state : initial_state_;
+    const NodeState* const state = nodes_[to_index(node)];
+    return state != nullptr ? *state : initial_state_;
   }
   /// Returns the first epoch that the renewals of `link` do not cover. They are stored once per
   /// access node, so a map costs nothing for an unchanged link.
@@ -90,13 +98,14 @@ class NodeTable {
   }
   std::size_t count_removals() const {
     std::size_t removal_count = 0;
-    for (const auto& node : nodes_) removal_count += node ? node->removals.size() : 0;
+    for (const NodeState& node : states_) removal_count += node.removals.size();
     return removal_count;
   }
 
  private:
   const Network& network_;
-  std::vector<std::unique_ptr<NodeState>> nodes_;
+  NodeStorage<NodeState> states_;
+  std::vector<NodeState*> nodes_;  ///< Null, or an element of `states_`.
   NodeState initial_state_;
 };
 

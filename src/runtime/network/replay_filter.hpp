@@ -1,8 +1,8 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <cstddef>
 #include <cstdint>
-#include <vector>
 
 namespace skylease::runtime {
 
@@ -25,7 +25,8 @@ class ReplayFilter {
 
   void close_one_gap();
 
-  std::vector<Range> ranges_;
+  /// A sender has two counters, and reordering adds a range to each for a moment.
+  boost::container::small_vector<Range, 4> ranges_;
 };
 
 }  // namespace skylease::runtime
