@@ -136,6 +136,53 @@ TEST_F(HostTest, ObservationsThatHaveNotExpiredMatchTheWorld) {
   EXPECT_LT(observation_count, epoch_count * user_count / 10);
 }
 
+TEST_F(HostTest, LastingSignalsChangeNoAnswerOfTheRadio) {
+  terminal_host::WorldRadio radio(network, world, {0, user_count});
+  terminal_host::WorldRadio reference_radio(network, world, {0, user_count});
+  const std::vector<AccessNodeId> nodes = radio.find_candidate_nodes(UserId{0});
+  ASSERT_GE(nodes.size(), 10);
+  int lasting_count = 0;
+  int signal_loss_count = 0;
+  for (Epoch epoch = 0; epoch < 1000; ++epoch) {
+    radio.set_epoch(epoch);
+    reference_radio.set_epoch(epoch);
+    for (std::uint32_t index = 0; index < user_count; index += index < population_size ? 1 : 10) {
+      const UserId user{index};
+      for (std::size_t offset = 0; offset < 3; ++offset) {
+        const AccessNodeId node = nodes[(index + offset) % nodes.size()];
+        if (epoch % 50 == index)
+          lasting_count += radio.has_lasting_signal(user, node, epoch, get_test_epoch(epoch, 128));
+        const bool has_signal = reference_radio.has_signal(user, node, epoch);
+        signal_loss_count += !has_signal;
+        ASSERT_EQ(radio.has_signal(user, node, epoch), has_signal) << index << " in " << epoch;
+        for (const Epoch test_epoch : {epoch, get_test_epoch(epoch, 32)}) {
+          ASSERT_EQ(radio.get_cqi(user, node, all_beams, test_epoch),
+                    reference_radio.get_cqi(user, node, all_beams, test_epoch))
+              << index << " in " << epoch;
+        }
+      }
+    }
+  }
+  EXPECT_GT(lasting_count, 100);
+  EXPECT_GT(signal_loss_count, 100);
+}
+
+TEST_F(HostTest, RetirementOfASatelliteEndsItsLastingSignals) {
+  Network changing_network = network;
+  terminal_host::WorldRadio radio(changing_network, world, {0, user_count});
+  const UserId user{0};
+  const std::vector<AccessNodeId> nodes = radio.find_candidate_nodes(user);
+  const auto satellite = std::ranges::find_if(nodes, [&](AccessNodeId node) {
+    return network.is_satellite(node) && radio.has_lasting_signal(user, node, 0, 256);
+  });
+  ASSERT_NE(satellite, nodes.end());
+  changing_network.satellites[to_index(*satellite)].lifetime.end_epoch = 50;
+  ++changing_network.revision;
+  radio.handle_network_change();
+  EXPECT_TRUE(radio.has_signal(user, *satellite, 49));
+  EXPECT_FALSE(radio.has_signal(user, *satellite, 50));
+}
+
 TEST_F(HostTest, RestartedRadioFindsWhenEachVehicleEnteredItsTileOrCell) {
   const auto get_area = [&](UserId user, Epoch epoch) {
     return std::pair(world.get_user_tile(user, epoch),
