@@ -171,11 +171,14 @@ void WorldRadio::prefetch_user(UserId user) const {
   prefetch_object(vehicles_[get_antenna(user).vehicle_index]);
 }
 
-float WorldRadio::find_max_penalty_db(const SignalKey& key) {
+float WorldRadio::find_max_penalty_db(const SignalKey& key, const LastingSignals::Entry* lasting) {
   float max_penalty_db = 0;
   for (int count = 0; count <= key.interval_count; ++count) {
-    const float penalty_db = coverage_.get_penalty_db(
-        key.tile, key.satellite, key.epoch - count * avoidance_interval_epochs);
+    const Epoch epoch = key.epoch - count * avoidance_interval_epochs;
+    if (lasting != nullptr && !lasting->has_penalty && key.epoch >= epoch_ &&
+        epoch < lasting->end_epoch)
+      break;
+    const float penalty_db = coverage_.get_penalty_db(key.tile, key.satellite, epoch);
     const bool ends_before_rise =
         penalty_db == avoidance_penalty_db && count > 0 && count == key.interval_count;
     if (!ends_before_rise) max_penalty_db = std::max(max_penalty_db, penalty_db);
@@ -204,10 +207,9 @@ auto WorldRadio::get_signal(UserId user, AccessNodeId satellite, BeamMask beams,
     const double snr_db = get_clear_sky_snr_db(*frame, centre, std::countr_zero(mask));
     signal.snr_db = std::max(snr_db, signal.snr_db.value_or(snr_db));
   }
-  const auto* const lasting = get_antenna(user).lasting_signals.find_entry(satellite, epoch);
-  if (!signal.snr_db || (lasting != nullptr && !lasting->has_penalty && epoch >= epoch_))
-    return signal;
-  const float penalty_db = find_max_penalty_db(key);
+  if (!signal.snr_db) return signal;
+  const float penalty_db =
+      find_max_penalty_db(key, get_antenna(user).lasting_signals.find_entry(satellite, epoch_));
   signal.snr_db = *signal.snr_db - penalty_db;
   signal.has_penalty = penalty_db > 0;
   return signal;

@@ -77,7 +77,8 @@ class WorldRadio : public terminal::Radio {
   /// The SNR is the highest clear-sky one of the `beams` that cover the tile of `user`, less the
   /// highest penalty until `epoch`. The reference is valid until the next call.
   const CachedSignal& get_signal(UserId user, AccessNodeId satellite, BeamMask beams, Epoch epoch);
-  float find_max_penalty_db(const SignalKey& key);
+  /// `lasting` is the entry of any user in the tile of `key` for its satellite, or null.
+  float find_max_penalty_db(const SignalKey& key, const LastingSignals::Entry* lasting);
   Antenna& get_antenna(UserId user) { return antennas_[to_index(user) - first_user_]; }
   const Antenna& get_antenna(UserId user) const { return antennas_[to_index(user) - first_user_]; }
   float get_uplink_loss_db(UserId user) const;
