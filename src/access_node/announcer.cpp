@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t max_unacknowledged_maps = 15;
 /// The tags and the length of one element of `GrantMap.terms`, beyond its own size.
 constexpr std::size_t term_overhead_bytes = 2;
+/// A grant row with one range.
+constexpr std::size_t usual_grant_value_count = 10;
 /// Bounds the time for which a node that has missed a takeover serves the previous instance.
 constexpr Epoch standby_query_interval_epochs = 10;
 
@@ -120,6 +122,8 @@ void Announcer::enqueue_map(HostSession& session, Epoch epoch, std::span<const G
                             std::span<const GroupGrant> groups) {
   const bool no_gateway = session.mode == Mode::no_gateway;
   wire::GrantMap part;
+  part.mutable_grants()->Reserve(
+      static_cast<int>(std::min(changes.size() * usual_grant_value_count, row_budget_bytes)));
   std::size_t byte_count = 0;
   const auto enqueue_part = [&] {
     part.set_epoch(epoch);

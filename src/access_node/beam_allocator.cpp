@@ -276,6 +276,7 @@ bool BeamAllocator::make_room(int unit_count, std::size_t range_count, int max_m
 
 std::vector<UserId> BeamAllocator::finish_epoch() {
   std::vector<UserId> changed_users;
+  changed_users.reserve(snapshots_.size());
   for (const Snapshot& snapshot : std::exchange(snapshots_, {})) {
     Allocation& allocation = allocations_[snapshot.index];
     allocation.modified = false;

@@ -77,8 +77,11 @@ bool ClaimService::handle_request(TerminalHostId host, const wire::ClaimRequest&
 }
 
 void ClaimService::handle_map(const NodeStatus& status) {
-  for (const auto& [host, request] : std::exchange(early_requests_, {}))
-    handle_request(host, request, status);
+  // Even an empty deque allocates.
+  if (!early_requests_.empty()) {
+    for (const auto& [host, request] : std::exchange(early_requests_, {}))
+      handle_request(host, request, status);
+  }
   send_notices(status);
 }
 

@@ -55,13 +55,17 @@ int UnitSet::find_unit(int start, bool member) const {
   return units_per_beam;
 }
 
-std::vector<UnitRange> UnitSet::list_ranges() const {
-  std::vector<UnitRange> ranges;
+void UnitSet::append_ranges(std::vector<UnitRange>& ranges) const {
   for (int first = find_unit(0, true); first < units_per_beam;) {
     const int end = find_unit(first, false);
     ranges.push_back(make_range(first, end));
     first = find_unit(end, true);
   }
+}
+
+std::vector<UnitRange> UnitSet::list_ranges() const {
+  std::vector<UnitRange> ranges;
+  append_ranges(ranges);
   return ranges;
 }
 
@@ -86,7 +90,7 @@ void UnitPool::release_range(UnitRange range, Epoch free_epoch) {
 
 void UnitPool::index_free_ranges() {
   if (!free_ranges_.empty() || free_count_ == 0) return;
-  free_ranges_ = free_units_.list_ranges();
+  free_units_.append_ranges(free_ranges_);
   std::ranges::sort(free_ranges_, {}, get_size_key);
 }
 

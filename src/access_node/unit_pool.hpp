@@ -19,6 +19,7 @@ class UnitSet {
   bool contains_unit(int unit) const;
   /// Returns the maximal ranges in ascending order.
   std::vector<UnitRange> list_ranges() const;
+  void append_ranges(std::vector<UnitRange>& ranges) const;
 
  private:
   /// Returns the first unit from `start` whose membership is `member`, or `units_per_beam`.

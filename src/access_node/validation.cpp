@@ -26,7 +26,9 @@ std::optional<DecodedPlan> decode_plan(const Identity& self, const std::string& 
   auto levels = decode_rows<BeamLevel>(plan.levels());
   if (!leases || !removed_users || !levels || !are_beams_valid(self, *levels)) return std::nullopt;
 
-  std::vector<UserId> users = *removed_users;
+  std::vector<UserId> users;
+  users.reserve(removed_users->size() + leases->size());
+  users.assign(removed_users->begin(), removed_users->end());
   for (const auto& [user, lease] : *leases) {
     if (lease.beam >= self.network.get_beam_count(self.id) ||
         (!lease.tentative && to_index(user) >= self.network.get_end_user()) ||

@@ -27,13 +27,11 @@ bool has_line_of_sight(const Vec3& from, const Vec3& to) {
 using Link = SatelliteMesh::Link;
 using NearestLinks = boost::container::static_vector<Link, links_per_satellite + 1>;
 
-/// Returns the links of the satellite at `origin`, shortest first. If it is among `positions`, an
-/// additional link of length 0 leads to its own vertex.
-NearestLinks find_nearest_links(std::span<const Vec3> positions, const Vec3& origin) {
+NearestLinks find_links_within(std::span<const Vec3> positions, const Vec3& origin,
+                               double max_squared_length) {
   const std::ptrdiff_t start =
       std::ranges::lower_bound(positions, origin.x, {}, &Vec3::x) - positions.begin();
   NearestLinks links;
-  double max_squared_length = infinity;
   for (const std::ptrdiff_t step : {1, -1}) {
     for (std::ptrdiff_t index = step > 0 ? start : start - 1;
          index >= 0 && index < std::ssize(positions); index += step) {
@@ -50,6 +48,19 @@ NearestLinks find_nearest_links(std::span<const Vec3> positions, const Vec3& ori
       }
     }
   }
+  return links;
+}
+
+/// Returns the links of the satellite at `origin`, shortest first. If it is among `positions`, an
+/// additional link of length 0 leads to its own vertex.
+NearestLinks find_nearest_links(std::span<const Vec3> positions, const Vec3& origin) {
+  // A disc of this radius has about 10 satellites. Without a limit, the search first sorts distant
+  // ones, which takes most of its time.
+  const double usual_squared_length =
+      40 * dot(origin, origin) / static_cast<double>(positions.size() + 1);
+  NearestLinks links = find_links_within(positions, origin, usual_squared_length);
+  if (links.size() < NearestLinks::static_capacity)
+    links = find_links_within(positions, origin, infinity);
   if (links.size() > links_per_satellite && links.front().length_km > 0) links.pop_back();
   return links;
 }
