@@ -193,7 +193,7 @@ void TerminalHost::handle_row(wire::Customer row) {
   const auto user = to_id<UserId>(row.user());
   const std::optional<wire::Customer> previous = host.cache.get_rows().find_row(user);
   const bool has_left_fleet = previous && previous->fleet() != row.fleet();
-  if (has_left_fleet) host.meter.handle_fleet_change(user, row.fleet());
+  host.meter.handle_row(row);
   // A superseded instance would date the moves that it has missed, and so the ranks, from now.
   if (host.catch_up_start ||
       instance_->assignments.find_due_assignment() != instance_->assignment) {

@@ -159,11 +159,11 @@ class UsageAccount::Timeline {
   std::vector<Interruption> interruptions_;
 };
 
-UsageAccount::UsageAccount(const terminal::Terminal& terminal, std::string fleet, Epoch epoch,
+UsageAccount::UsageAccount(const terminal::Terminal& terminal, TerminalLabels labels, Epoch epoch,
                            bool is_resumed)
     : user_(terminal.user),
       settled_epoch_(epoch),
-      fleets_{std::move(fleet)},
+      labels_{std::move(labels)},
       outage_cause_(OutageCause::first_grant) {
   if (!is_resumed) return;
   set_minimums(terminal, epoch);
@@ -209,10 +209,12 @@ GrantSpan UsageAccount::make_grant(const terminal::Link& link, Epoch start_epoch
   return grant;
 }
 
-void UsageAccount::change_fleet(std::string fleet, Epoch epoch) {
-  if (fleet == fleets_.back()) return;
-  fleets_.push_back(std::move(fleet));
-  set_input(fleet_number, latest_inputs_[fleet_number] + 1, epoch);
+void UsageAccount::change_labels(TerminalLabels labels, Epoch epoch) {
+  if (labels.fleet != labels_.back().fleet) {
+    labels_.emplace_back();
+    set_input(fleet_number, latest_inputs_[fleet_number] + 1, epoch);
+  }
+  labels_.back() = std::move(labels);
 }
 
 void UsageAccount::observe_terminal(const TerminalReview& review) {
@@ -306,7 +308,7 @@ Epoch UsageAccount::apply_changes() {
   auto change = changes_.begin();
   for (; change != changes_.end() && change->epoch <= settled_epoch_; ++change) {
     settled_inputs_[change->input] = change->value;
-    if (change->input == fleet_number) fleets_.erase(fleets_.begin());
+    if (change->input == fleet_number) labels_.erase(labels_.begin());
   }
   changes_.erase(changes_.begin(), change);
   return changes_.empty() ? never : changes_.front().epoch;
@@ -334,7 +336,7 @@ void UsageAccount::report_record(const Settlement& settlement) {
 void UsageAccount::select_record(bool has_traffic, const Settlement& settlement) {
   const bool has_minimum = UsageAccount::has_minimum(settled_inputs_);
   if (record_ &&
-      (record_->has_minimum() != has_minimum || record_->fleet() != fleets_.front() ||
+      (record_->has_minimum() != has_minimum || record_->fleet() != labels_.front().fleet ||
        record_->outages_size() >= values_per_outage * max_outages_per_record ||
        settled_epoch_ >= settlement.calendar.get_next_day_epoch(record_->start_epoch()))) {
     record_->set_has_ended_minimum(record_->has_minimum() && !has_minimum);
@@ -346,7 +348,7 @@ void UsageAccount::select_record(bool has_traffic, const Settlement& settlement)
     record_.emplace();
     record_->set_subject(to_index(user_));
     record_->set_start_epoch(settled_epoch_);
-    record_->set_fleet(fleets_.front());
+    record_->set_fleet(labels_.front().fleet);
     record_->set_has_minimum(has_minimum);
     record_->set_had_minimum_before(had_minimum_);
   }
@@ -390,6 +392,7 @@ void UsageAccount::settle_epochs(Epoch end_epoch, const std::vector<GrantSpan>& 
     select_record(has_traffic, settlement);
     if (had_minimum_ || has_traffic) {
       if (cause) add_outage(next_epoch, *cause);
+      record_->set_name(labels_.front().name);
       record_->set_end_epoch(next_epoch);
       record_->set_downlink_rate_sum_bps(record_->downlink_rate_sum_bps() + downlink_sum_bps);
       record_->set_uplink_rate_sum_bps(record_->uplink_rate_sum_bps() + uplink_sum_bps);

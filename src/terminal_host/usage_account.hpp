@@ -36,11 +36,16 @@ struct TerminalReview {
   Epoch epoch = 0;
 };
 
+struct TerminalLabels {
+  std::string fleet;
+  std::string name;
+};
+
 /// What `UsageAccount::settle_epochs` reads and writes besides the account.
 struct Settlement {
   const InterruptionLog& interruptions;
   customer::Calendar calendar;
-  /// Gets each record that has changed. Its `assignment` and `name` are not set.
+  /// Gets each record that has changed. Its `assignment` is not set.
   std::function<void(const wire::UsageRecord&)> report_record;
   bool assumes_renewal = false;  ///< See `InterruptionLog::list_interruptions`.
 };
@@ -50,13 +55,15 @@ struct Settlement {
 class UsageAccount {
  public:
   /// Begins in `epoch`. If `is_resumed`, an earlier process has served `terminal` until then.
-  UsageAccount(const terminal::Terminal& terminal, std::string fleet, Epoch epoch, bool is_resumed);
+  UsageAccount(const terminal::Terminal& terminal, TerminalLabels labels, Epoch epoch,
+               bool is_resumed);
 
   GrantSpan make_grant(const terminal::Link& link, Epoch start_epoch, Epoch end_epoch) const;
   void add_grant(GrantSpan grant) { grants_.push_back(std::move(grant)); }
   /// Call after each review. The terminal has one whenever its channel can have changed.
   void observe_terminal(const TerminalReview& review);
-  void change_fleet(std::string fleet, Epoch epoch);
+  /// Another fleet applies from `epoch`. The records of the previous one keep the previous name.
+  void change_labels(TerminalLabels labels, Epoch epoch);
   /// Settles the epochs before `end_epoch`. `open_grants` are those that can still be renewed.
   void settle_epochs(Epoch end_epoch, const std::vector<GrantSpan>& open_grants,
                      const Settlement& settlement);
@@ -122,9 +129,9 @@ class UsageAccount {
   Time demand_time_{};   ///< The last observed `demand_change_time`.
   Inputs latest_inputs_{};
   Inputs settled_inputs_{};
-  std::vector<InputChange> changes_;  ///< In order of their epochs.
-  std::vector<std::string> fleets_;   ///< The settled one, then those of the pending changes.
-  std::vector<GrantSpan> grants_;     ///< Those that have ended.
+  std::vector<InputChange> changes_;    ///< In order of their epochs.
+  std::vector<TerminalLabels> labels_;  ///< Of the settled fleet, then of the pending ones.
+  std::vector<GrantSpan> grants_;       ///< Those that have ended.
   std::vector<ChannelFailure> channel_failures_;
   std::vector<UplinkSample> uplink_samples_;  ///< In order of their epochs.
   /// What began the present outage, or would begin one. Absent while the minimum is served.

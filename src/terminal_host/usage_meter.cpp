@@ -25,9 +25,9 @@ UsageAccount& UsageMeter::open_account(const terminal::Terminal& terminal, Epoch
                                        bool is_resumed) {
   report_tenure();
   settlement_queue_.push_back(terminal.user);
+  const wire::Customer row = rows_.find_row(terminal.user).value_or(wire::Customer());
   return *(accounts_[terminal.user] = std::make_unique<UsageAccount>(
-               terminal, rows_.find_row(terminal.user).value_or(wire::Customer()).fleet(), epoch,
-               is_resumed));
+               terminal, TerminalLabels{row.fleet(), row.name()}, epoch, is_resumed));
 }
 
 void UsageMeter::report_tenure() {
@@ -66,9 +66,9 @@ void UsageMeter::handle_review(const terminal::Terminal& terminal) {
     settle_account(terminal.user, end_epoch);
 }
 
-void UsageMeter::handle_fleet_change(UserId user, const std::string& fleet) {
-  if (UsageAccount* const account = find_account(user))
-    account->change_fleet(fleet, get_epoch(context_.get_time()) + 1);
+void UsageMeter::handle_row(const wire::Customer& row) {
+  if (UsageAccount* const account = find_account(to_id<UserId>(row.user())))
+    account->change_labels({row.fleet(), row.name()}, get_epoch(context_.get_time()) + 1);
 }
 
 void UsageMeter::handle_grant(const terminal::Link& link, Epoch start_epoch, Epoch end_epoch) {
@@ -93,7 +93,6 @@ void UsageMeter::settle_account(UserId user, Epoch end_epoch, bool is_taken_over
   }
   const auto report_record = [&](wire::UsageRecord record) {
     record.set_assignment(assignment_);
-    record.set_name(rows_.find_row(user).value_or(wire::Customer()).name());
     outbox_.add_record(record);
   };
   find_account(user)->settle_epochs(

@@ -30,7 +30,7 @@ class UsageMeter : public terminal::GrantObserver {
   /// Settles all epochs that have ended. If `is_taken_over`, also those of the unexpired grants.
   void settle_all_accounts(bool is_taken_over);
   void handle_review(const terminal::Terminal& terminal);
-  void handle_fleet_change(UserId user, const std::string& fleet);
+  void handle_row(const wire::Customer& row);
   /// Call once per epoch.
   void handle_timer();
 

@@ -12,6 +12,8 @@ using wire::UsageRecord;
 
 constexpr Epoch never = std::numeric_limits<Epoch>::max();
 constexpr std::uint64_t rate_sum_bps_per_byte = 8 * (1s / epoch_duration);
+/// The longest time from an epoch until every machine has its record.
+constexpr Epoch max_record_delay_epochs = 35s / epoch_duration;
 
 /// In ascending order of precedence. An isolated host would blame the access nodes.
 enum class Evidence : std::uint8_t { none, outage, host_downtime, service };
@@ -52,7 +54,7 @@ class ClaimList {
     add_claim({{epoch, record.end_epoch()}, Evidence::service, {}, &record});
   }
 
-  /// Adds time without a record, which follows `record`.
+  /// Adds time without a record, which follows `record` and in which the minimum was owed.
   void add_gap(EpochRange gap, const UsageRecord& record, const HostTimeline& host) {
     if (gap.start >= gap.end) return;
     add_claim({gap, Evidence::none, {}, &record});
@@ -96,13 +98,18 @@ ClaimList list_claims(const Records& records, const HostTimeline& host,
                       const UsageSelection& selection) {
   ClaimList claims(selection.get_epochs());
   const UsageRecord* previous = nullptr;  // Of those that had the duty.
-  // A minimum that the next tenure does not mention was released while no instance served.
   const auto add_gap_before = [&](Epoch epoch, bool had_minimum) {
     if (!previous || !previous->has_minimum()) return;
     const Epoch end_of_duty = host.find_supersession(previous->assignment());
     if (previous->has_ended_minimum() && previous->end_epoch() < end_of_duty) return;
-    if (!had_minimum) epoch = std::min(epoch, host.find_next_tenure(previous->start_epoch()));
-    claims.add_gap({std::min(previous->end_epoch(), end_of_duty), epoch}, *previous, host);
+    const Epoch start = std::min(previous->end_epoch(), end_of_duty);
+    if (had_minimum) return claims.add_gap({start, epoch}, *previous, host);
+    // A minimum that the next tenure does not mention was released at an unknown time before it,
+    // possibly before the downtime. A recent tenure can still mention it.
+    const Epoch next_tenure = host.find_next_tenure(previous->start_epoch());
+    if (epoch < selection.current_epoch || next_tenure < epoch - max_record_delay_epochs)
+      epoch = std::min(epoch, next_tenure);
+    claims.add_claim({{start, epoch}, Evidence::none, {}, previous});
   };
   for (const UsageRecord& record : records) {
     const Epoch end_of_duty = host.find_supersession(record.assignment());

@@ -84,13 +84,16 @@ def test_records_are_divided_at_midnight_and_at_a_change_of_fleet(program, tmp_p
         client = cluster.connect_client()
         ferry = admit_ferry(client)
         cluster.wait_until_time(16)
-        change_s = ferry.set_fleet("buyer").time_s
+        [sold] = client.update_terminals([{"user": ferry.user, "fleet": "buyer", "name": "Boreas"}])
+        change_s = sold.time_s
         wait_until(lambda: client.get_fleet_usage("buyer").totals.served_s > 0)
         totals = client.get_fleet_usage(FLEET).totals
         assert totals.served_s + totals.outage_s == pytest.approx(change_s - 15, abs=1)
         usage = ferry.get_usage(datetime.date(2024, 12, 31))
         assert [day.served_s > 0 for day in usage.days.values()] == [True, True]
-        assert usage.fleet == "buyer"
+        assert (usage.name, usage.fleet) == ("Boreas", "buyer")
+        [row] = read_csv(client, fleet=FLEET, table="terminals")
+        assert row["name"] == "'=Aurora, I"
 
 
 def test_downtime_is_an_outage_and_the_time_after_a_backup_is_unknown(program, tmp_path):

@@ -122,10 +122,18 @@ TEST_F(UsageTest, NothingIsOwedAfterARelease) {
   EXPECT_EQ(count_epochs(read_usage(*store, 900)), (std::array<Epoch, 3>{100, 0, 0}));
 }
 
-TEST_F(UsageTest, MinimumThatTheNextTenureLacksEndsThere) {
+TEST_F(UsageTest, MinimumThatTheNextTenureLacksIsUnknownUntilThen) {
   store->add_records(
       1, {make_service({0, 100}), make_host_record(UsageRecord::TENURE, {150, 170}, 11)});
-  EXPECT_EQ(count_epochs(read_usage(*store, 900)), (std::array<Epoch, 3>{100, 20, 50}));
+  EXPECT_EQ(count_epochs(read_usage(*store, 900)), (std::array<Epoch, 3>{100, 0, 70}));
+}
+
+TEST_F(UsageTest, TimeBeforeTheFirstRecordOfANewTenureIsUnknown) {
+  store->add_records(
+      1, {make_service({0, 100}), make_host_record(UsageRecord::TENURE, {150, 170}, 11)});
+  EXPECT_EQ(count_epochs(read_usage(*store, 400)), (std::array<Epoch, 3>{100, 0, 300}));
+  store->add_records(1, {make_service({170, 380}, 11)});
+  EXPECT_EQ(count_epochs(read_usage(*store, 400)), (std::array<Epoch, 3>{310, 20, 70}));
 }
 
 TEST_F(UsageTest, FleetHasOnlyTheTimeOfItsMembership) {
