@@ -490,7 +490,7 @@ paths:
       summary: Reserve a terminal's minimum along an itinerary
       description: >-
         If any part does not fit, nothing is reserved, and the error has status 409 and a refusal.
-        The terminal requests its admission as usual.
+        A repetition of its Idempotency-Key gets the status alone. The terminal requests its admission as usual.
       requestBody:
         required: true
         content:

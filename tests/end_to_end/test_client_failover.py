@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import socket
 import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
@@ -12,6 +13,8 @@ STATE = {"time_s": 0, "user": 7, "population": "customers", "admission": "inacti
          "min_rate_bps": 0, "demand_bps": 0, "lat_deg": 0, "lon_deg": 0, "links": []}
 POSITION = {"lat_deg": 0, "lon_deg": 0}
 DISCONNECT = None
+STOPPED_SERVER = []
+REFUSAL = {"reason": "no_capacity", "bottleneck": None, "time_s": 9, **POSITION}
 
 
 def make_error(status, may_take_effect=False):
@@ -27,6 +30,11 @@ def start_client():
     requests = []
 
     def start_server(index, responses):
+        if responses is STOPPED_SERVER:
+            closed_port = stack.enter_context(socket.socket())
+            closed_port.bind(("127.0.0.1", 0))
+            return f"http://127.0.0.1:{closed_port.getsockname()[1]}"
+
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self):
                 body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
@@ -86,3 +94,25 @@ def test_fault_is_not_repeated(start_client):
     with pytest.raises(OSError):
         client.inject_fault("kill", "gateway:a", 1)
     assert [request[:2] for request in requests] == [(0, None)]
+
+
+def test_calls_without_a_key_skip_a_stopped_server(start_client, tmp_path):
+    path = tmp_path / "enrolment.json"
+    path.touch(mode=0o644)
+    for response, call, expected in [
+        ({"token": "text"}, lambda client: client.create_fleet_token("ferries"), "text"),
+        ({"nodes": ["a"]}, lambda client: client.inject_fault("kill", "gateway:a", 1), ["a"]),
+        ({"host": 3}, lambda client: client.enrol_outside_host("127.0.0.1:9", path), 3),
+    ]:
+        assert call(start_client(STOPPED_SERVER, [response])[0]) == expected
+    assert path.stat().st_mode & 0o777 == 0o600
+
+
+def test_booking_whose_refusal_was_lost_still_raises_booking_refused(start_client):
+    refusal = {"error": {**make_error(409)["error"], "refusal": REFUSAL}}
+    client, requests = start_client([DISCONNECT], [make_error(409), refusal])
+    with pytest.raises(skylease.BookingRefused) as error:
+        client.create_booking(7, {}, {})
+    assert error.value.verdict.time_s == REFUSAL["time_s"]
+    _, keys, _ = zip(*requests)
+    assert keys[0] == keys[1] != keys[2]

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from http import HTTPStatus
 from typing import Literal, TypedDict
 
 from .batches import Terms
@@ -146,10 +147,15 @@ class BookingClient:
         maximums = quote["max_count"], quote["highest_rate_bps"]
         return Quote(quote["fits"], *maximums, _parse_verdict(quote))
 
-    def _send_booking(self, method: str, path: str, body: Json | None = None) -> Booking:
+    def _send_booking(
+        self, method: str, path: str, body: Json | None = None, can_repeat: bool = True
+    ) -> Booking:
         try:
             return _parse_booking(self.transport.send_request(method, path, body))
         except ApiError as error:
-            if error.refusal is None:
+            if error.refusal is not None:
+                raise BookingRefused(error, _parse_verdict(error.refusal)) from None
+            if error.status != HTTPStatus.CONFLICT or not can_repeat:
                 raise
-            raise BookingRefused(error, _parse_verdict(error.refusal)) from None
+        # A repeated key gets the refusal without its verdict. It had no effect, so use a new key.
+        return self._send_booking(method, path, body, can_repeat=False)

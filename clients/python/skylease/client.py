@@ -325,6 +325,7 @@ class Client(BookingClient):
         """
         method, suffix = ("POST", "") if host is None else ("PUT", f"/{host}")
         with open(path, "a", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+            os.chmod(path, 0o600)
             enrolment = self.transport.send_request(
                 method, f"/v1/outside-hosts{suffix}", {"address": address}
             )

@@ -21,6 +21,8 @@ MAX_CONCURRENT_WAITS = 28
 RETRY_INTERVAL_S = 0.2
 # The routes that take an Idempotency-Key.
 REPEATABLE_PATHS = ("/v1/terminals", "/v1/batch/", "/v1/bookings")
+# The routes whose POST changes nothing.
+STATELESS_PATHS = ("/v1/quotes", "/v1/fleets/")
 TRANSIENT_STATUSES = (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE)
 
 Token = str | Path
@@ -242,17 +244,30 @@ class Transport:
                 time.sleep(RETRY_INTERVAL_S)
         return change.get_response()
 
+    def _send_once(self, method: str, path: str, body: Json | None) -> Json:
+        """Sends a request without a key to the first server that accepts a connection."""
+        connected = threading.Event()
+        for attempt_count, server in enumerate(self._cycle_servers(), 1):
+            try:
+                with server.open_response(method, path, body, None, connected.set) as response:
+                    result: Json = json.load(response)
+                    break
+            except OSError:
+                if connected.is_set() or attempt_count == len(self._servers):
+                    raise
+        return result
+
     def send_request(self, method: str, path: str, body: Json | None = None) -> Json:
         def read_json(server: Server) -> Json:
             with server.open_response(method, path, body) as response:
                 result: Json = json.load(response)
                 return result
 
-        if method == "GET" or path == "/v1/quotes":
+        if method == "GET" or path.startswith(STATELESS_PATHS):
             return self._read_from_any_server(read_json)
         if path.startswith(REPEATABLE_PATHS):
             return self._send_change(Change(method, path, body))
-        return read_json(self._servers[self._server_index])
+        return self._send_once(method, path, body)
 
     def read_text(self, path: str) -> str:
         def read_body(server: Server) -> str:
