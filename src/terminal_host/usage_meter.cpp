@@ -11,6 +11,8 @@ constexpr Epoch min_settlement_interval_epochs = 10;
 /// With the delays of storing and replicating, a machine's loss costs under 60 s of records.
 constexpr std::size_t max_settlement_interval_epochs = 300;
 constexpr std::size_t min_settlements_per_epoch = 10;
+/// A record reaches its launcher within 1 s, and the other machines in a few steps of 1 s.
+constexpr Epoch replication_delay_epochs = 40;
 /// An account with this many is settled out of turn.
 constexpr std::size_t max_pending_change_count = 32;
 
@@ -23,11 +25,15 @@ UsageAccount* UsageMeter::find_account(UserId user) {
 
 UsageAccount& UsageMeter::open_account(const terminal::Terminal& terminal, Epoch epoch,
                                        bool is_resumed) {
-  report_tenure();
+  if (!is_resumed) report_tenure();
   settlement_queue_.push_back(terminal.user);
   const wire::Customer row = rows_.find_row(terminal.user).value_or(wire::Customer());
   return *(accounts_[terminal.user] = std::make_unique<UsageAccount>(
                terminal, TerminalLabels{row.fleet(), row.name()}, epoch, is_resumed));
+}
+
+std::size_t UsageMeter::get_settlements_per_epoch() const {
+  return std::max(min_settlements_per_epoch, accounts_.size() / max_settlement_interval_epochs + 1);
 }
 
 void UsageMeter::report_tenure() {
@@ -45,11 +51,14 @@ void UsageMeter::start_tenure(Assignment assignment, Time downtime_start) {
   tenure.set_start_epoch(get_epoch(downtime_start));
   tenure.set_end_epoch(first_epoch);
   if (!rows_.find_next_user(0, UINT32_MAX)) return;
-  report_tenure();
   for (const terminal::Terminal& terminal : terminals_.get_terminals()) {
     if (terminal.admission.is_managed && terminal.is_admitted() && !find_account(terminal.user))
       open_account(terminal, first_epoch, /*is_resumed=*/true);
   }
+  const auto round_epochs = static_cast<Epoch>(accounts_.size() / get_settlements_per_epoch());
+  tenure.set_reported_epoch(first_epoch + settlement_delay_epochs + min_settlement_interval_epochs +
+                            round_epochs + replication_delay_epochs);
+  report_tenure();
 }
 
 void UsageMeter::handle_review(const terminal::Terminal& terminal) {
@@ -109,9 +118,8 @@ void UsageMeter::handle_timer() {
   const Epoch epoch = get_epoch(context_.get_time());
   interruptions_.add_tick(epoch);
   const Epoch end_epoch = epoch - settlement_delay_epochs;
-  const std::size_t budget =
-      std::max(min_settlements_per_epoch, accounts_.size() / max_settlement_interval_epochs + 1);
-  for (std::size_t count = std::min(budget, accounts_.size()); count > 0; --count) {
+  for (std::size_t count = std::min(get_settlements_per_epoch(), accounts_.size()); count > 0;
+       --count) {
     const UserId user = settlement_queue_.front();
     settlement_queue_.pop_front();
     const UsageAccount& account = *find_account(user);

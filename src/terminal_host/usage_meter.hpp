@@ -41,6 +41,7 @@ class UsageMeter : public terminal::GrantObserver {
   UsageAccount* find_account(UserId user);
   UsageAccount& open_account(const terminal::Terminal& terminal, Epoch epoch, bool is_resumed);
   void settle_account(UserId user, Epoch end_epoch, bool is_taken_over = false);
+  std::size_t get_settlements_per_epoch() const;
   void report_tenure();
 
   const Network& network_;

@@ -12,8 +12,6 @@ using wire::UsageRecord;
 
 constexpr Epoch never = std::numeric_limits<Epoch>::max();
 constexpr std::uint64_t rate_sum_bps_per_byte = 8 * (1s / epoch_duration);
-/// The longest time from an epoch until every machine has its record.
-constexpr Epoch max_record_delay_epochs = 35s / epoch_duration;
 
 /// In ascending order of precedence. An isolated host would blame the access nodes.
 enum class Evidence : std::uint8_t { none, outage, host_downtime, service };
@@ -106,9 +104,8 @@ ClaimList list_claims(const Records& records, const HostTimeline& host,
     if (had_minimum) return claims.add_gap({start, epoch}, *previous, host);
     // A minimum that the next tenure does not mention was released at an unknown time before it,
     // possibly before the downtime. A recent tenure can still mention it.
-    const Epoch next_tenure = host.find_next_tenure(previous->start_epoch());
-    if (epoch < selection.current_epoch || next_tenure < epoch - max_record_delay_epochs)
-      epoch = std::min(epoch, next_tenure);
+    if (!host.is_next_tenure_unreported(previous->start_epoch(), selection.current_epoch))
+      epoch = std::min(epoch, host.find_next_tenure(previous->start_epoch()));
     claims.add_claim({{start, epoch}, Evidence::none, {}, previous});
   };
   for (const UsageRecord& record : records) {
@@ -166,7 +163,7 @@ HostTimeline::HostTimeline(Records records) {
   for (const UsageRecord& record : records) {
     if (record.kind() != UsageRecord::TENURE || record.assignment() < tenures_.back().assignment)
       continue;
-    tenures_.push_back({record.end_epoch(), record.assignment()});
+    tenures_.push_back({record.end_epoch(), record.assignment(), record.reported_epoch()});
     downtimes_.push_back({record.start_epoch(), record.end_epoch()});
   }
   for (const UsageRecord& record : records) {
@@ -189,6 +186,11 @@ Epoch HostTimeline::find_supersession(Assignment assignment) const {
 Epoch HostTimeline::find_next_tenure(Epoch epoch) const {
   const auto next = std::ranges::upper_bound(tenures_, epoch, {}, &Tenure::first_epoch);
   return next == tenures_.end() ? never : next->first_epoch;
+}
+
+bool HostTimeline::is_next_tenure_unreported(Epoch epoch, Epoch current_epoch) const {
+  const auto next = std::ranges::upper_bound(tenures_, epoch, {}, &Tenure::first_epoch);
+  return next != tenures_.end() && current_epoch < next->reported_epoch;
 }
 
 TerminalUsage summarize_usage(UserId user, const Records& records, const HostTimeline& host,

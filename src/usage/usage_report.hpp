@@ -72,12 +72,15 @@ class HostTimeline {
   Epoch find_supersession(Assignment assignment) const;
   /// Returns the first epoch of a tenure that began after `epoch`.
   Epoch find_next_tenure(Epoch epoch) const;
+  /// Returns whether that tenure can have minimums without a record yet in `current_epoch`.
+  bool is_next_tenure_unreported(Epoch epoch, Epoch current_epoch) const;
   const std::vector<EpochRange>& get_downtimes() const { return downtimes_; }
 
  private:
   struct Tenure {
     Epoch first_epoch = 0;
     Assignment assignment = 0;
+    Epoch reported_epoch = 0;
   };
 
   std::vector<Tenure> tenures_;  ///< Ascending in both members.

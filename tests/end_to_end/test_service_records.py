@@ -10,6 +10,7 @@ import skylease
 from lasting_cluster import Cluster, write_scenario
 from process_cluster import TIMEOUT_S, wait_until
 from ring_cluster import NO_SPLITS, run_for, start_ring
+from test_full_disk import set_disk_full
 from test_takeover import (  # noqa: F401
     MIN_RATE_BPS, create_customers, machines, wait_for_instance, wait_for_service,
 )
@@ -122,6 +123,28 @@ def test_downtime_is_an_outage_and_the_time_after_a_backup_is_unknown(program, t
         restored = wait_for_served_time(ferry, ferry.get_usage().totals.served_s + 1)
         assert not [each for each in restored.outages if backup_s <= each.start_s < backup_s + 2]
         assert restored.totals.unknown_s > 4
+
+
+def test_service_on_a_full_disk_is_no_downtime_after_a_crash(program, tmp_path):
+    with start_ring(program, tmp_path) as (cluster, client):
+        user = admit_ferry(client).user
+        set_disk_full(cluster.get_status()["launcher_pid"], True)
+        run_for(cluster, 8)
+        crash_s = cluster.get_status()["time_s"]
+        cluster.crash_launcher()
+        ferry = cluster.connect_client().get_terminal(user)
+        usage = wait_for_served_time(ferry, ferry.get_usage().totals.served_s + 1)
+        downtime = max(usage.outages, key=lambda outage: outage.duration_s)
+        assert downtime.start_s > crash_s - 4 and usage.totals.unknown_s > 4
+
+
+def test_copy_without_symbolic_links_starts_with_the_records(program, tmp_path):
+    with start_ring(program, tmp_path) as (cluster, client):
+        user = admit_ferry(client).user
+    with Cluster(program, shutil.copytree(cluster.directory, tmp_path / "copy")) as copy:
+        copy.start_cluster()
+        assert copy.connect_client().get_terminal(user).get_usage().totals.served_s >= 1
+        copy.check_safety()
 
 
 def test_records_survive_a_lost_machine_and_a_damaged_file(machines):  # noqa: F811

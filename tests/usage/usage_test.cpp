@@ -129,9 +129,11 @@ TEST_F(UsageTest, MinimumThatTheNextTenureLacksIsUnknownUntilThen) {
 }
 
 TEST_F(UsageTest, TimeBeforeTheFirstRecordOfANewTenureIsUnknown) {
-  store->add_records(
-      1, {make_service({0, 100}), make_host_record(UsageRecord::TENURE, {150, 170}, 11)});
+  UsageRecord tenure = make_host_record(UsageRecord::TENURE, {150, 170}, 11);
+  tenure.set_reported_epoch(401);
+  store->add_records(1, {make_service({0, 100}), tenure});
   EXPECT_EQ(count_epochs(read_usage(*store, 400)), (std::array<Epoch, 3>{100, 0, 300}));
+  EXPECT_EQ(count_epochs(read_usage(*store, 401)), (std::array<Epoch, 3>{100, 0, 70}));
   store->add_records(1, {make_service({170, 380}, 11)});
   EXPECT_EQ(count_epochs(read_usage(*store, 400)), (std::array<Epoch, 3>{310, 20, 70}));
 }

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/un.h>
 
 #include "core/errors.hpp"
@@ -328,8 +329,21 @@ void StateDirectory::record_drains(const NodeSet& nodes, bool is_drained,
 
 void StateDirectory::record_time(Time time) {
   state_.set_last_time_us(time.count());
-  writer_->take_results();  // The writer logs failures, which only weaken `check_restart`.
+  const std::vector<WriteResult> results = writer_->take_results();  // The writer logs failures.
+  // A modification time needs no free space, and a disk that has just failed a write does not hang.
+  if (!std::ranges::all_of(results, &WriteResult::succeeded)) {
+    const Duration unix_time = (get_start_time() + time).time_since_epoch();
+    const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {unix_time / 1s, unix_time % 1s / 1ns}}};
+    ::futimens(lock_.get(), times.data());
+  }
   if (writer_->is_idle()) write_state();
+}
+
+Time StateDirectory::read_last_running_time() const {
+  struct stat status {};
+  check_system_call(::fstat(lock_.get(), &status), "fstat");
+  const UtcTime modification_time{std::chrono::seconds(status.st_mtim.tv_sec)};
+  return std::max(get_last_time(), modification_time - get_start_time());
 }
 
 void StateDirectory::write_state() {

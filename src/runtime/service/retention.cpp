@@ -60,7 +60,11 @@ SegmentStore::SegmentStore(OutputDirectory state_directory, const RetentionLimit
 
 SegmentStore::SegmentStore(OutputDirectory state_directory, const RetentionLimits& limits)
     : SegmentStore(std::move(state_directory), limits, WithoutNewSegment{}) {
-  if (!fs::is_symlink(root_.get_root() / "history")) fs::remove(root_.get_root() / "history");
+  if (const fs::path link = root_.get_root() / "history"; !fs::is_symlink(link)) {
+    // A copy that followed the link, as by `scp -r`, has the last segment's files here again.
+    if (current_number_ > 0) fs::remove_all(link);
+    fs::remove(link);
+  }
   open_segment();
   session_ = current_number_;
 }
