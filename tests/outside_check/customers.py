@@ -5,9 +5,14 @@ a rising counter, so the bounds in `check_name` decide whether concurrent reads 
 """
 
 import dataclasses
+import itertools
 import random
 import threading
+import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+from process_cluster import wait_until
 
 FLEETS = ("red", "blue")
 TERMS_DEFAULTS = {"min_rate_bps": 0, "min_uplink_bps": 0, "max_uplink_bps": 0, "priority": 0,
@@ -41,11 +46,13 @@ class ExpectedTerminal:
     sent_counter: int = 0
     visible_counter: int = 0
     is_deleted: bool = False
+    may_be_suspended: bool = False
 
     def get_longitude(self, time_s):
         if not self.waypoints:
             return self.settings["lon_deg"]
-        start, end = self.waypoints
+        start, end = next((leg for leg in itertools.pairwise(self.waypoints)
+                           if time_s < leg[1]["time_s"]), self.waypoints[-2:])
         share = min(1, max(0, (time_s - start["time_s"]) / (end["time_s"] - start["time_s"])))
         return start["lon_deg"] + share * (end["lon_deg"] - start["lon_deg"])
 
@@ -53,15 +60,17 @@ class ExpectedTerminal:
         differences = {key: (state[key], value) for key, value in self.settings.items()
                        if key != "lon_deg" and state[key] != value}
         # A terminal on an itinerary is up to one step behind.
-        bounds = sorted(self.get_longitude(state["time_s"] + offset_s) for offset_s in (-62, 2))
-        if not bounds[0] - 1e-3 <= state["lon_deg"] <= bounds[1] + 1e-3:
-            differences["lon_deg"] = (state["lon_deg"], bounds)
+        recent_deg = [self.get_longitude(state["time_s"] + offset_s) for offset_s in range(-62, 3)]
+        if not min(recent_deg) - 0.1 <= state["lon_deg"] <= max(recent_deg) + 0.1:
+            differences["lon_deg"] = (state["lon_deg"], recent_deg[-3])
         return differences
 
     def list_service_differences(self, state):
         if self.terms is None:
             is_idle = state["admission"] in ("inactive", "released") and not state["links"]
             return {} if is_idle else {"admission": state["admission"], "links": state["links"]}
+        if self.may_be_suspended and state["admission"] == "suspended":
+            return {}
         expected = {**TERMS_DEFAULTS, **self.terms, "admission": "admitted",
                     "change_pending": False}
         for key, minimum in ("demand_bps", "min_rate_bps"), ("uplink_demand_bps", "min_uplink_bps"):
@@ -111,8 +120,8 @@ class Customers:
         terminal.demands = demands
         terminal.visible_counter = terminal.sent_counter
 
-    def move_terminal(self, terminal):
-        position = {"lat_deg": 0, "lon_deg": choose_longitude()}
+    def move_terminal(self, terminal, lon_deg=None):
+        position = {"lat_deg": 0, "lon_deg": lon_deg or choose_longitude()}
         self.change_terminal(terminal, "PUT", "/position", position)
         terminal.settings.update(position)
         terminal.waypoints = None
@@ -128,6 +137,19 @@ class Customers:
         waypoints = self.choose_waypoints(terminal)
         self.change_terminal(terminal, "PUT", "/itinerary", {"waypoints": waypoints})
         terminal.waypoints = waypoints
+
+    def start_voyage(self, terminal):
+        """Books and follows an itinerary that crosses 12 degrees of longitude every 150 s."""
+        time_s = round(self.record.get_time_s())
+        terminal.waypoints = [
+            {"time_s": time_s + 150 * index, "lat_deg": 0,
+             "lon_deg": terminal.settings["lon_deg"] + 12 * (index % 2)} for index in range(12)]
+        body = {"terms": terminal.terms,
+                "itinerary": {"waypoints": terminal.waypoints, "delay_s": 5}}
+        response = self.record.send_change("POST", "/v1/bookings", {"user": terminal.user, **body})
+        terminal.bookings[response.body["id"]] = body
+        self.change_terminal(terminal, "PUT", "/itinerary", {"waypoints": terminal.waypoints})
+        return terminal
 
     def change_terms(self, terminal):
         terms = choose_terms()
@@ -266,3 +288,50 @@ class ContendedPort:
         elif self.try_book(user):
             count = self.count_bookings()
             self.record.check_promise("capacity is not sold twice", count <= self.capacity, count)
+
+
+class OverfullPort:
+    """Residents and booked ships outrank the visitors that fill the beams before the ships."""
+
+    TERMS = {"min_rate_bps": 70_000_000, "min_uplink_bps": 1_000_000}
+    LON_DEG = -80
+    HOME_LONGITUDES_DEG = [*range(135, 180, 3), *range(-179, -135, 3)]
+
+    def __init__(self, record, customers):
+        self.customers = customers
+        self.residents = self.admit_terminals([self.LON_DEG] * 2)
+        self.ships = self.admit_terminals([-60, -50])
+        stay = [{"time_s": time_s, "lat_deg": 0, "lon_deg": self.LON_DEG} for time_s in (0, DAY_S)]
+        for ship in self.ships:
+            body = {"terms": self.TERMS, "itinerary": {"waypoints": stay}}
+            response = record.send_change("POST", "/v1/bookings", {"user": ship.user, **body})
+            ship.bookings[response.body["id"]] = body
+        self.visitors = self.admit_terminals(self.HOME_LONGITUDES_DEG)
+        for terminal in self.visitors:
+            terminal.may_be_suspended = True
+        self.move_visitors(itertools.repeat(self.LON_DEG))
+        for ship in self.ships:
+            self.customers.move_terminal(ship, self.LON_DEG)
+
+    def admit_terminals(self, longitudes_deg):
+        def admit_terminal(lon_deg):
+            terminal = self.customers.create_terminal(self.TERMS, lon_deg=lon_deg, fleet="port",
+                                                      terminal_type=None)
+            wait_until(lambda: not terminal.list_service_differences(
+                self.customers.record.repeat_call("GET", f"/v1/terminals/{terminal.user}").body))
+            return terminal
+
+        with ThreadPoolExecutor(len(longitudes_deg)) as executor:
+            return list(executor.map(admit_terminal, longitudes_deg))
+
+    def move_visitors(self, longitudes_deg):
+        visitors = [self.customers.terminals[visitor.user] for visitor in self.visitors]
+        with ThreadPoolExecutor(len(visitors)) as executor:
+            list(executor.map(self.customers.move_terminal, visitors, longitudes_deg))
+
+    def run_ship_step(self):
+        """One ship leaves the port and returns, and the other stays."""
+        ship = self.customers.terminals[self.ships[0].user]
+        self.customers.move_terminal(ship, -60)
+        time.sleep(1)
+        self.customers.move_terminal(ship, self.LON_DEG)

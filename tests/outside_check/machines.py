@@ -82,9 +82,14 @@ class Machines:
     def choose_machine(self):
         return random.choice(list(self.clusters.values()))
 
+    def find_registry_leader(self):
+        while not (leader := self.choose_machine().get_status()["registry"]["leader"]):
+            time.sleep(0.2)
+        return leader
+
     def choose_target(self):
         """Prefers the machine of the registry's leader."""
-        index = self.choose_machine().get_status()["registry"]["leader"].split(":")[1]
+        index = self.find_registry_leader().split(":")[1]
         leaders = [cluster for cluster in self.clusters.values()
                    if f"registry-{index}" in find_node_processes(cluster.directory)]
         return random.choice([*leaders, self.choose_machine()])
@@ -116,6 +121,21 @@ class Machines:
         cluster.start_cluster()
         return cluster.directory.name
 
+    def revert_machine(self):
+        """Restarts a machine from its directory of 10 s earlier."""
+        cluster = self.choose_target()
+        copy = self.directory / "old-directory"
+        cluster.kill_launcher()
+        shutil.copytree(cluster.directory, copy, symlinks=True,
+                        ignore=shutil.ignore_patterns("*.socket"))
+        cluster.start_cluster()
+        time.sleep(10)
+        cluster.kill_launcher()
+        self.erase_directory(cluster)
+        shutil.move(copy, cluster.directory)
+        cluster.start_cluster()
+        return cluster.directory.name
+
     def replace_machine(self):
         return self.kill_machine(erases_disk=True)
 
@@ -139,16 +159,13 @@ class Machines:
         return name
 
     def kill_leaders(self):
-        leader = self.choose_machine().get_status()["registry"]["leader"]
-        self.inject_fault("kill", leader, "leader:town", "disk=empty")
+        self.inject_fault("kill", self.find_registry_leader(), "leader:town", "disk=empty")
 
     def fill_disks(self):
-        leader = self.choose_machine().get_status()["registry"]["leader"]
-        self.inject_fault("full_disk", leader, "leader:east")
+        self.inject_fault("full_disk", self.find_registry_leader(), "leader:east")
 
     def slow_disks(self):
-        leader = self.choose_machine().get_status()["registry"]["leader"]
-        self.inject_fault("slow_disk", leader, "leader:town", "sync_ms=3000")
+        self.inject_fault("slow_disk", self.find_registry_leader(), "leader:town", "sync_ms=3000")
 
     def kill_registry(self):
         self.inject_fault("kill", "registry:*")
@@ -193,7 +210,7 @@ class Machines:
         name = chr(ord("a") + len(self.clusters))
         program = self.clusters["a"].program
         self.add_machine(program, name, "--peer", get_address("a"), "--join", get_address(name),
-                         "--roles", "controller,terminal_host").start_cluster()
+                         "--roles", "controller,terminal-host").start_cluster()
         self.choose_machine().run_command("move", "controller:0.1", "--to", name,
                                           expected_statuses=(0, 2))
 
@@ -218,6 +235,6 @@ class Machines:
 
 OPERATIONS = [
     "kill_satellite", "kill_leaders", "kill_machine", "split_region", "pause_machine",
-    "fill_disks", "replace_machine", "cut_machine", "slow_disks", "kill_registry",
+    "fill_disks", "replace_machine", "revert_machine", "cut_machine", "slow_disks", "kill_registry",
     "upgrade_machines", "apply_gateway", "rotate_keys", "join_machine", "crash_all",
 ]

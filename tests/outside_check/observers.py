@@ -134,10 +134,10 @@ class UsageObserver:
                 -0.2 <= carried_s - usage["served_s"] <= usage["outage_s"] + FIRST_GRANT_LEAD_S,
                 (direction, carried_s, usage))
 
-    def list_outages(self, start_s):
+    def list_outages(self, users, start_s):
         """Returns the lost time of each user since `start_s`, and the causes."""
         lost_s, causes = collections.Counter(), set()
-        for user in self.users:
+        for user in users:
             usage = self.record.repeat_call("GET", f"/v1/terminals/{user}/usage").body
             for outage in usage["outages"]:
                 if outage["start_s"] >= start_s:

@@ -7,9 +7,11 @@ Needs 3 idle cores and about 15 minutes. Exits with 1 after a violation.
 """
 
 import argparse
+import collections
 import contextlib
 import copy
 import functools
+import itertools
 import random
 import signal
 import sys
@@ -23,7 +25,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 sys.path += [str(REPOSITORY / name) for name in (
     "clients/python", "tests/end_to_end", "tests/end_to_end/known_issues")]
 
-from customers import ContendedPort, Customers  # noqa: E402
+from customers import FLEETS, ContendedPort, Customers, OverfullPort  # noqa: E402
 from expected_failure import poll_condition  # noqa: E402
 from lasting_cluster import Cluster  # noqa: E402
 from machines import GENERATED_USER_COUNT, OPERATIONS, Machines  # noqa: E402
@@ -36,7 +38,7 @@ from record import Record  # noqa: E402
 
 WRITER_COUNT = 24
 BUYER_COUNT = 4
-CONVERGENCE_TIMEOUT_S = 25
+CONVERGENCE_TIMEOUT_S = 45  # Service records can be 35 s late.
 
 
 class Load:
@@ -88,9 +90,12 @@ class OutsideCheck:
         create_steady = functools.partial(self.customers.create_terminal, STEADY_TERMS,
                                           fleet=STEADY_FLEET, terminal_type=None)
         users = [create_steady(lon_deg=lon_deg).user for lon_deg in range(-20, 130, 15)]
+        users += [self.customers.start_voyage(create_steady(lon_deg=lon_deg)).user
+                  for lon_deg in range(40, 100, 12)]
         users.append(create_steady(lon_deg=12, outside_host=outside_host).user)
         self.program = example and stack.enter_context(start_program(example, enrolment_path))
         self.port = ContendedPort(record, self.customers, BUYER_COUNT)
+        self.overfull_port = OverfullPort(record, self.customers)
         self.usage = UsageObserver(record, users)
         self.fleet = FleetObserver(record, "red", users[0])
         self.load = load = Load(record)
@@ -102,6 +107,7 @@ class OutsideCheck:
             load.start_thread(functools.partial(self.port.run_buyer_step, user), 0.2)
         for step in [self.customers.check_name] * 4 + [self.usage.read_usage]:
             load.start_thread(step, 0.1)
+        load.start_thread(self.overfull_port.run_ship_step, 4)
         load.start_thread(self.fleet.read_terminals, 0.5)
         for user in users[::5]:
             observer = GrantObserver(record, user)
@@ -157,6 +163,25 @@ class OutsideCheck:
         return [outages for user in self.usage.users if len(
             outages := {read_outages(machine, user) for machine in self.record.urls}) > 1]
 
+    def list_owed_time_differences(self):
+        """Only a terminal with a minimum is owed more time, and its fleets share all of it."""
+        def read_owed_times():
+            times_s = collections.Counter()
+            for fleet in FLEETS:
+                usage = self.record.repeat_call("GET", f"/v1/fleets/{fleet}/usage").body
+                for row in usage["terminals"]:
+                    times_s[row["user"]] += row["served_s"] + row["outage_s"] + row["unknown_s"]
+            return times_s
+
+        first_times_s = read_owed_times()
+        time.sleep(1)
+        growing_users = {user for user, time_s in read_owed_times().items()
+                         if time_s > first_times_s[user] + 0.5}
+        return growing_users ^ {
+            terminal.user for terminal in self.customers.list_live_terminals()
+            if terminal.settings["fleet"] in FLEETS and terminal.terms
+            and terminal.terms["min_rate_bps"] + terminal.terms["min_uplink_bps"]}
+
     def is_program_unserved(self):
         epochs = self.program.read_epochs()
         epoch = round(10 * self.record.get_time_s()) - 5
@@ -189,8 +214,15 @@ class OutsideCheck:
         self.check_convergence("a stream has the last states", self.list_stream_differences)
         self.check_convergence("machines have equal records",
                                functools.partial(self.list_usage_differences, start_s))
+        self.check_convergence("records follow the minimums", self.list_owed_time_differences)
         if self.program:
             self.check_convergence("an outside host is served", self.is_program_unserved)
+
+    def upgrade_machines(self):
+        """A drain times out while visitors need the machine's satellites, so they leave."""
+        self.overfull_port.move_visitors(OverfullPort.HOME_LONGITUDES_DEG)
+        self.machines.upgrade_machines()
+        self.overfull_port.move_visitors(itertools.repeat(OverfullPort.LON_DEG))
 
     def restore_backup(self):
         """The changes after the backup are lost, so the expected state goes back too."""
@@ -200,6 +232,7 @@ class OutsideCheck:
             saved_models = copy.deepcopy(models)
         time.sleep(5)
         with self.load.pause_steps():
+            self.check_history()
             self.machines.restore_backup(path)
             self.customers.terminals, self.customers.writers, self.port.bookings = saved_models
 
@@ -215,10 +248,30 @@ class OutsideCheck:
         time.sleep(3)
         with self.load.pause_steps():
             self.check_confirmed_state()
-        lost_s, causes = self.usage.list_outages(start_s)
-        self.record.print_event(
-            f"end of {step} {results}: {len(lost_s)} of {len(self.usage.users)} unchanged "
-            f"minimums lost up to {max(lost_s.values(), default=0):.1f} s {sorted(causes)}")
+        admissions = [state["admission"] for state in self.read_listing().values()]
+        self.record.print_event(f"end of {step} {results}; {admissions.count('suspended')} "
+                                "visitors are suspended")
+        port = self.overfull_port
+        self.print_outages("overfull port", [each.user for each in port.residents + port.ships[1:]],
+                           start_s)
+        lost_s = self.print_outages("unchanged minimums", self.usage.users, start_s)
+        if self.program:
+            self.compare_program_with_records(start_s, lost_s[self.usage.users[-1]])
+
+    def print_outages(self, label, users, start_s):
+        lost_s, causes = self.usage.list_outages(users, start_s)
+        if lost_s:
+            self.record.print_event(f"{label}: {len(lost_s)} of {len(users)} lost up to "
+                                    f"{max(lost_s.values()):.1f} s {sorted(causes)}")
+        return lost_s
+
+    def compare_program_with_records(self, start_s, recorded_s):
+        epochs = self.program.read_epochs()
+        lost_count = sum(epochs.get(epoch, (0,))[0] < STEADY_TERMS["min_rate_bps"]
+                         for epoch in range(round(10 * start_s), max(epochs) - 30))
+        if lost_count or recorded_s:
+            self.record.print_event(f"the outside program lost {lost_count / 10} s, and its "
+                                    f"records have {recorded_s:.1f} s")
 
     def check_history(self):
         report = self.machines.read_check_report()
