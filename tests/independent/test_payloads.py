@@ -1,28 +1,16 @@
 """Beam grids, bandwidths and terminal types, in a simulation and with a planted beam."""
 
 from dataclasses import replace
-from pathlib import Path
 
-from .check import Parameters, check_history, export_coverage, find_disagreements, read_report
 from .safety import find_overcommits
-from .tables import export_history
 
 # Bits/s/Hz of the 3GPP 64-QAM CQI table.
 EFFICIENCIES = [0.1523, 0.2344, 0.3770, 0.6016, 0.8770, 1.1758, 1.4766, 1.9141, 2.4063, 2.7305,
                 3.3223, 3.9023, 4.5234, 5.1152, 5.5547]
 
 
-def test_both_checkers_agree_and_grants_follow_the_payloads(program, run_skylease, tmp_path):
-    directory = tmp_path / "out"
-    run_skylease("simulate", Path(__file__).with_name("payloads.toml"), "--output", directory)
-    report = read_report(directory)
-    history = export_history(program, [directory])
-    coverage = export_coverage(program, [directory], [range(len(history.users))])
-    parameters = Parameters(report["duration_s"], report["warmup_s"], replica_count=3)
-    result = check_history(history, coverage, parameters)
-
-    assert result.count_violations() == {}, result.format_violations()
-    assert find_disagreements(result, report) == []
+def test_both_checkers_agree_and_grants_follow_the_payloads(check_simulation):
+    report, history = check_simulation("payloads.toml")
 
     grants = history.grants[history.grants.unit_count > 0].merge(history.access_nodes)
     assert set(grants.bandwidth_mhz) == {25, 144, 400}

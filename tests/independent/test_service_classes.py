@@ -1,12 +1,8 @@
 """Priorities and changes of terms, in planted histories and in a simulation."""
 
-from pathlib import Path
-
 import pytest
 
-from .check import Parameters, check_history, export_coverage, find_disagreements, read_report
 from .planted_run import END_EPOCH, MIN_RATE_BPS, MINIMUM_USER, PlantedRun
-from .tables import export_history
 
 
 def change_minimum(run, min_rate_bps, **values):
@@ -51,18 +47,8 @@ def test_refused_change_must_keep_the_minimum(kept_rate_bps):
     run.assert_counters("lost_admission", is_broken=kept_rate_bps < MIN_RATE_BPS)
 
 
-def test_both_checkers_agree_on_a_simulation(program, run_skylease, tmp_path):
-    directory = tmp_path / "out"
-    scenario = Path(__file__).with_name("service_classes.toml")
-    run_skylease("simulate", scenario, "--output", directory)
-    report = read_report(directory)
-    history = export_history(program, [directory])
-    coverage = export_coverage(program, [directory], [range(len(history.users))])
-    parameters = Parameters(report["duration_s"], report["warmup_s"], replica_count=3)
-    result = check_history(history, coverage, parameters)
-
-    assert result.count_violations() == {}, result.format_violations()
-    assert find_disagreements(result, report) == []
+def test_both_checkers_agree_on_a_simulation(check_simulation):
+    report, history = check_simulation("service_classes.toml")
     assert report["populations"]["basic"]["accepted_changes"] > 100
     assert report["populations"]["premium"]["refused_changes"] > 0
     low, middle, high = (report["priorities"][key]["min_rate_availability"] for key in "023")
