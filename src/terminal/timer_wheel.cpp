@@ -7,7 +7,6 @@ namespace skylease::terminal {
 namespace {
 
 constexpr std::int64_t slot_count = 1024;
-constexpr std::size_t min_slot_capacity = 32;
 constexpr std::uint16_t unset_slot = slot_count;
 constexpr std::uint16_t expired_slot = slot_count + 1;
 
@@ -39,7 +38,6 @@ void TimerWheel::schedule_timer(std::uint32_t index, Time deadline) {
     expired_.push_back(index);
   } else {
     slot = get_slot(tick);
-    if (slots_[slot].empty()) slots_[slot].reserve(min_slot_capacity);
     slots_[slot].push_back(index);
   }
 }

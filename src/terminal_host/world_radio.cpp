@@ -13,7 +13,6 @@
 
 namespace skylease::terminal_host {
 namespace {
-const std::size_t cache_mask = atoi(getenv("CACHE") ?: "4096") - 1;  // TMP
 
 constexpr std::uint32_t placeholder_index = 0;
 
