@@ -36,6 +36,13 @@ Vec3 predict_tile_centre(const Vehicle& vehicle, Epoch epoch) {
   return tile == vehicle.tile ? vehicle.tile_centre : get_tile_centre(tile);
 }
 
+/// True if the position of `satellite` jumps in (first_epoch, last_epoch].
+bool has_orbit_update(const Satellite& satellite, Epoch first_epoch, Epoch last_epoch) {
+  return std::ranges::any_of(satellite.updates, [&](const OrbitUpdate& update) {
+    return update.first_epoch > first_epoch && update.first_epoch <= last_epoch;
+  });
+}
+
 }  // namespace
 
 WorldRadio::WorldRadio(const Network& network, const World& world, terminal::UserRange users)
@@ -135,6 +142,9 @@ void WorldRadio::add_booking(const Vehicle& vehicle, terminal::Observation& obse
 
 void WorldRadio::handle_network_change() {
   nearby_nodes_.clear();
+  // Predictions reach further ahead than the shortest lead of a change.
+  frames_.clear();
+  signals_.fill({});
   for (Antenna& antenna : antennas_) antenna.lasting_signals = {};
   for (Vehicle& vehicle : vehicles_) {
     if (!vehicle.motion) continue;
@@ -287,11 +297,14 @@ bool WorldRadio::has_lasting_signal(UserId user, AccessNodeId node, Epoch epoch,
           : Radio::has_lasting_signal(user, node, epoch, last_epoch);
   if (!is_lasting) return false;
   // The tile and the fade of a fixed user hold until `expiry_epoch`.
-  if (const Vehicle& vehicle = get_vehicle(user); !vehicle.motion) {
-    signals.insert_entry({std::min(last_epoch + 1, vehicle.expiry_epoch), node,
-                          network_.is_satellite(node) &&
-                              get_signal(user, node, terminal::all_beams, last_epoch).has_penalty});
-  }
+  const Vehicle& vehicle = get_vehicle(user);
+  const bool is_satellite = network_.is_satellite(node);
+  if (vehicle.motion ||
+      (is_satellite && has_orbit_update(network_.get_satellite(node), epoch, last_epoch)))
+    return true;
+  signals.insert_entry(
+      {std::min(last_epoch + 1, vehicle.expiry_epoch), node,
+       is_satellite && get_signal(user, node, terminal::all_beams, last_epoch).has_penalty});
   return true;
 }
 

@@ -35,7 +35,7 @@ class WorldRadio : public terminal::Radio {
   /// next `schedule_move` ends the announcement.
   void announce_tile(UserId user, TileId tile, Epoch epoch);
   const Network& get_network() const { return network_; }
-  /// Makes vehicles measure their distance to the cells again.
+  /// Discards all predictions, and makes vehicles measure their distance to the cells again.
   void handle_network_change();
 
   void set_epoch(Epoch epoch) override;

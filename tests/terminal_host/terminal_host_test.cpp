@@ -98,6 +98,14 @@ class HostTest : public testing::Test {
     throw std::runtime_error("no satellite is visible at visible_time and not at hidden_time");
   }
 
+  /// Returns a satellite that `user` hears from epoch 0 to 256.
+  AccessNodeId find_lasting_satellite(Radio& radio, UserId user) const {
+    for (const AccessNodeId node : radio.find_candidate_nodes(user)) {
+      if (network.is_satellite(node) && radio.has_lasting_signal(user, node, 0, 256)) return node;
+    }
+    throw std::runtime_error("user hears no satellite from epoch 0 to 256");
+  }
+
   const World world = make_test_world();
   const Network network = make_test_network({.users_per_town = user_count});
   mutable ReferenceChannel reference{network};
@@ -171,16 +179,27 @@ TEST_F(HostTest, RetirementOfASatelliteEndsItsLastingSignals) {
   Network changing_network = network;
   terminal_host::WorldRadio radio(changing_network, world, {0, user_count});
   const UserId user{0};
-  const std::vector<AccessNodeId> nodes = radio.find_candidate_nodes(user);
-  const auto satellite = std::ranges::find_if(nodes, [&](AccessNodeId node) {
-    return network.is_satellite(node) && radio.has_lasting_signal(user, node, 0, 256);
-  });
-  ASSERT_NE(satellite, nodes.end());
-  changing_network.satellites[to_index(*satellite)].lifetime.end_epoch = 50;
+  const AccessNodeId satellite = find_lasting_satellite(radio, user);
+  changing_network.satellites[to_index(satellite)].lifetime.end_epoch = 50;
   ++changing_network.revision;
   radio.handle_network_change();
-  EXPECT_TRUE(radio.has_signal(user, *satellite, 49));
-  EXPECT_FALSE(radio.has_signal(user, *satellite, 50));
+  EXPECT_FALSE(radio.has_lasting_signal(user, satellite, 0, 256));
+  EXPECT_TRUE(radio.has_signal(user, satellite, 49));
+  EXPECT_FALSE(radio.has_signal(user, satellite, 50));
+}
+
+TEST_F(HostTest, NoLastingSignalSpansAnOrbitUpdate) {
+  terminal_host::WorldRadio original_radio(network, world, {0, user_count});
+  const UserId user{0};
+  const AccessNodeId satellite = find_lasting_satellite(original_radio, user);
+  Network updated_network = network;
+  Satellite& updated = updated_network.satellites[to_index(satellite)];
+  CircularOrbit opposite_orbit = std::get<CircularOrbit>(updated.orbit);
+  opposite_orbit.argument_of_latitude_deg += 180;
+  updated.updates = {{70, opposite_orbit}, {80, updated.orbit}};
+  terminal_host::WorldRadio radio(updated_network, world, {0, user_count});
+  radio.has_lasting_signal(user, satellite, 0, 256);
+  EXPECT_FALSE(radio.has_signal(user, satellite, 75));
 }
 
 TEST_F(HostTest, RestartedRadioFindsWhenEachVehicleEnteredItsTileOrCell) {
