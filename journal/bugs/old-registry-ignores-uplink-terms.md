@@ -8,6 +8,8 @@
 | A ledger row with an uplink loss | Ignores those bits. Only a terminal type sets them, and it refuses a scenario with one |
 | A registry entry or snapshot with uplink terms, an uplink demand or an enrolment | Ignores those fields. It would sell the paired rate as a downlink minimum, and run an outside host's terminals itself |
 
+With the real program, its registry loaded such a log of c8d99eb3 without an error, and now stops with one. A whole cluster did not come up after that downgrade in either case, so the risk was an old replica during an upgrade.
+
 A region's log protects only a customer that reached a ledger, and not one without coverage.
 
 **Fix.** Such entries have version 2, and so has a snapshot from the first such row on. Programs from c8d99eb3 on read both. A cluster without these features still writes version 1.

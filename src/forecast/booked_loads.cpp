@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "core/prefetch.hpp"
+
 namespace skylease::forecast {
 namespace {
 
@@ -98,7 +100,8 @@ BookingHandle BookedLoads::add_booking(const BookedLoad& booking, const UserCost
   free_indexes_.pop_back();
   const int copy_count = has_dedicated_copy(booking.load.terms) ? 2 : 1;
   bookings_[index] = {&booking, copy_count * cost.satellite_units[reference_bin],
-                      copy_count * cost.backhaul_kbps};
+                      copy_count * cost.backhaul_kbps, booking.itinerary.get_epochs(),
+                      booking.itinerary.get_waypoints()};
   update_indexes(index, 1);
   return to_id<BookingHandle>(index);
 }
@@ -158,7 +161,9 @@ std::span<const std::uint16_t> BookedLoads::find_nearby_groups(std::uint32_t gro
   return nearby_groups;
 }
 
-std::vector<std::uint32_t> BookedLoads::find_nearby_bookings(const Vec3& position) const {
+void BookedLoads::visit_nearby_bookings(const Vec3& position, EpochRange range,
+                                        const auto& visit) const {
+  constexpr std::size_t prefetch_distance = 4;
   std::vector<std::uint32_t> indexes;
   std::vector<bool> is_listed(bookings_.size());
   for (const std::uint16_t group : find_nearby_groups(get_tile_group(get_tile(position)))) {
@@ -168,7 +173,17 @@ std::vector<std::uint32_t> BookedLoads::find_nearby_bookings(const Vec3& positio
     }
   }
   examined_count_ += indexes.size();
-  return indexes;
+  std::erase_if(indexes, [&](std::uint32_t index) {
+    return bookings_[index].epochs.start >= range.end || bookings_[index].epochs.end <= range.start;
+  });
+  for (std::size_t rank = 0; rank < indexes.size(); ++rank) {
+    if (rank + prefetch_distance < indexes.size()) {
+      const Entry& later = bookings_[indexes[rank + prefetch_distance]];
+      prefetch_object(later.booking->itinerary);
+      for (const Waypoint& waypoint : later.waypoints) __builtin_prefetch(&waypoint);
+    }
+    visit(bookings_[indexes[rank]]);
+  }
 }
 
 BookedLoads::Peak BookedLoads::find_peak(const Vec3& position, double radius_km,
@@ -178,20 +193,19 @@ BookedLoads::Peak BookedLoads::find_peak(const Vec3& position, double radius_km,
   };
   std::vector<LoadStep> steps;
   std::vector<EpochRange> visits;
-  for (const std::uint32_t index : find_nearby_bookings(position)) {
-    const Entry& entry = bookings_[index];
-    if (!is_considered(entry.booking->itinerary.get_epochs())) continue;
-    for (std::uint32_t ring = 0; ring < rings.size(); ++ring) {
-      visits.clear();
-      entry.booking->itinerary.append_ranges_near(
-          position, radius_km + std::min(rings[ring].radius_km, reach_.get_reach_km()), visits);
-      if (std::erase_if(visits, std::not_fn(is_considered)); visits.empty()) break;
-      for (const EpochRange visit : visits) {
-        steps.push_back({visit.start, static_cast<float>(entry.load), ring});
-        steps.push_back({visit.end, static_cast<float>(-entry.load), ring});
-      }
-    }
-  }
+  visit_nearby_bookings(
+      position, {ranges.front().start, ranges.back().end}, [&](const Entry& entry) {
+        for (std::uint32_t ring = 0; ring < rings.size(); ++ring) {
+          visits.clear();
+          entry.booking->itinerary.append_ranges_near(
+              position, radius_km + std::min(rings[ring].radius_km, reach_.get_reach_km()), visits);
+          if (std::erase_if(visits, std::not_fn(is_considered)); visits.empty()) break;
+          for (const EpochRange visit : visits) {
+            steps.push_back({visit.start, static_cast<float>(entry.load), ring});
+            steps.push_back({visit.end, static_cast<float>(-entry.load), ring});
+          }
+        }
+      });
   std::ranges::sort(steps, {}, &LoadStep::epoch);
   return sweep_steps(steps, ranges);
 }
@@ -212,13 +226,10 @@ double BookedLoads::get_max_load(TileId tile, Epoch epoch) {
 std::vector<BookedLoads::LocatedLoad> BookedLoads::list_loads(const Vec3& target,
                                                               Epoch epoch) const {
   std::vector<LocatedLoad> loads;
-  for (const std::uint32_t index : find_nearby_bookings(target)) {
-    const BookedLoad* const booking = bookings_[index].booking;
-    const Itinerary& itinerary = booking->itinerary;
-    if (!itinerary.get_epochs().contains(epoch)) continue;
-    const Vec3 position = itinerary.find_nearest_position(target, epoch);
-    if (reach_.can_share_beam(position, target)) loads.push_back({booking, position});
-  }
+  visit_nearby_bookings(target, {epoch, epoch + 1}, [&](const Entry& entry) {
+    const Vec3 position = entry.booking->itinerary.find_nearest_position(target, epoch);
+    if (reach_.can_share_beam(position, target)) loads.push_back({entry.booking, position});
+  });
   std::ranges::stable_sort(loads, std::greater(),
                            [&](const LocatedLoad& load) { return dot(load.position, target); });
   return loads;

@@ -68,6 +68,9 @@ class BookedLoads {
     const BookedLoad* booking = nullptr;
     double load = 0;
     double backhaul_kbps = 0;
+    /// Copies from `booking`, so that a query can skip and prefetch it without a cache miss.
+    EpochRange epochs;
+    std::span<const Waypoint> waypoints;
   };
 
   struct Group {
@@ -81,8 +84,9 @@ class BookedLoads {
 
   /// Considers all positions within `radius_km` of `position`.
   Peak find_peak(const Vec3& position, double radius_km, std::span<const EpochRange> ranges) const;
-  /// Returns a superset of the bookings in reach of the group of `position`.
-  std::vector<std::uint32_t> find_nearby_bookings(const Vec3& position) const;
+  /// Visits the entries of a superset of the bookings in reach of the group of `position`, without
+  /// those outside `range`.
+  void visit_nearby_bookings(const Vec3& position, EpochRange range, const auto& visit) const;
   std::span<const std::uint16_t> find_nearby_groups(std::uint32_t group) const;
   void update_indexes(std::uint32_t index, int sign);
 
