@@ -79,7 +79,7 @@ The model exempts admitted customers from that, but it has no `recover`: an admi
 ### Without the registry
 
 A new or higher minimum needs the quorums of both its region and the registry, and a path between their leaders. Until then it gets
-[`commit_timeout`](overdue-requests.md#overdue-requests). After 1 s without an answer, a region's leader also sends through a follower of the registry, and the registry's leader answers on that path. `check` excuses that only for a cut between the leaders that the history records. Nothing else in a region waits: grants, failovers, transfers, tokens, reductions, releases and best effort go on.
+[`commit_timeout`](overdue-requests.md#overdue-requests). After 1 s without an answer, a region's leader also sends through a follower of the registry, and the registry's leader answers on that path. `check` excuses the timeout only while recorded cuts leave no such path. Nothing else in a region waits: grants, failovers, transfers, tokens, reductions, releases and best effort go on.
 
 ### Sessions
 

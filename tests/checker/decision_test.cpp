@@ -60,15 +60,16 @@ class RegistryWaitTest : public DecisionTest {
   const Counts one_violation = {{"unanswered_request", 1}};
 };
 
-TEST_F(RegistryWaitTest, OnlyACutBetweenTheLeadersExcusesATimeout) {
+TEST_F(RegistryWaitTest, OnlyACutOfAllPathsBetweenTheLeadersExcusesATimeout) {
   add_registry_leader(1, 0s);
   FaultRecord& cut = add_fault("cut", Role::controller, 0, 5s);
   cut.peers = {{Role::registry, 1}};
-  EXPECT_EQ(count_violations(), Counts{});
-  cut.peers = {{Role::registry, 2}};
   EXPECT_EQ(count_violations(), one_violation);
+  cut.peers = {{Role::registry, 0}, {Role::registry, 1}};
+  EXPECT_EQ(count_violations(), one_violation);
+  cut.peers.push_back({Role::registry, 2});
+  EXPECT_EQ(count_violations(), Counts{});
   cut.node->index = 2;
-  cut.peers = {{Role::registry, 1}};
   EXPECT_EQ(count_violations(), one_violation);
 }
 

@@ -274,9 +274,14 @@ TimeSet find_no_registry_times(const Connectivity& connectivity, const Region& r
   TimeSet times = registry_quorum.excused_times;
   for (std::size_t rank = 0; rank < quorum.leader_times.size(); ++rank) {
     for (std::uint32_t index = 0; index < registry_quorum.leader_times.size(); ++index) {
-      times |= (quorum.leader_times[rank] & registry_quorum.leader_times[index]) -
-               connectivity.get_connected_times(to_address(region.replicas[rank]),
-                                                {Role::registry, index});
+      const NodeAddress leader = to_address(region.replicas[rank]);
+      TimeSet cut_times = quorum.leader_times[rank] & registry_quorum.leader_times[index];
+      for (std::uint32_t relay = 0; relay < registry_quorum.leader_times.size(); ++relay) {
+        cut_times = cut_times - (connectivity.get_connected_times(leader, {Role::registry, relay}) &
+                                 connectivity.get_connected_times({Role::registry, relay},
+                                                                  {Role::registry, index}));
+      }
+      times |= cut_times;
     }
   }
   return times;

@@ -41,8 +41,9 @@ QuorumHistory replay_quorum(const Network& network, const RunSummary& summary,
                             const LeaderHistory& leaders, Role role = Role::controller);
 
 /// Returns when `region` can decide no new or higher minimum, because several failures leave the
-/// registry without a quorum, or a cut separates the leaders of the two groups. While a group has
-/// no recorded leader, each replica with a quorum counts as one.
+/// registry without a quorum, or cuts leave no path between the leaders of the two groups, not even
+/// through a follower of the registry. While a group has no recorded leader, each replica with a
+/// quorum counts as one.
 TimeSet find_no_registry_times(const Connectivity& connectivity, const Region& region,
                                const QuorumHistory& quorum, const QuorumHistory& registry_quorum);
 
