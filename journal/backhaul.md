@@ -61,7 +61,7 @@ Carrying requests in the time probes would save one gateway's datagrams. Without
 
 ### At an access node
 
-The *budget* of a map is the lower of the feeder rate and the sum of the node's leases, in every epoch that the map can renew.
+The *budget* of a map is the lower of the feeder rate and the sum of the node's leases, in every epoch that the map can renew. Renewals end before an epoch that lacks the rate of the floors.
 
 | Order | Gets the budget |
 |---|---|
@@ -70,7 +70,7 @@ The *budget* of a map is the lower of the feeder rate and the sum of the node's 
 | 3 | Shares, at one level in units for all beams |
 | 4 | Shared protection copies, from what shares leave at `copy_level_units` |
 
-A withdrawn rate stays in quarantine like a unit. A floor starts only once the leases cover the next six epochs, or all ten where a gateway is half full of floors. It gets a notice two maps before a falling budget ends it.
+A withdrawn rate stays in quarantine like a unit. A floor starts only once the leases cover the next ten epochs; where [room is ample](floor-leases.md), a share stands in for the last two. It gets a notice two maps before a falling budget ends it.
 Claim replies tell terminals the rate that floors leave, and its lowest ranks. Leaders get the units that a full backhaul withholds as foreign load, so they see
 its price as that of full beams, and move users off it.
 
@@ -83,12 +83,12 @@ The answer gives one incarnation of the node a rate for each of the next epochs.
 |---|---|---|
 | 1 | First units | 10 |
 | 2 | Minimums by priority. Within one, those that it already carries, then others | 10 |
-| 3 | Standby capacity, and one unit per link | 8 |
+| 3 | Standby capacity, and one unit per link | 8, or 7 while not all of it fits |
 | 4 | Other traffic, in proportion to the weights of the nodes' users. It leaves *headroom*: the floors of the largest node, and 0.5% | 8 |
 
 - **Several gateways.** A bent pipe uses all that it sees. Another node uses its two nearest, in different zones, and asks further ones while those are full. It shifts its other traffic until their levels meet, and leaves floors where they fit.
 - **Standby capacity** at its other gateways covers a node's floors at any one zone, or with one zone at any one gateway. Best-effort traffic uses it meanwhile.
-- **Failure.** The leases at the remaining gateways carry minimums first, and the excess is dropped. After two silent epochs the node asks them for all of its demand. No controller takes part.
+- **Failure.** The leases at the remaining gateways carry minimums first, and the excess is dropped. After two silent epochs, or one where room is scarce, the node asks them for all of its demand. No controller takes part.
 - **Restart.** A restarted gateway leases no epoch that its previous incarnation can have leased: none for 1.25 to 1.5 s, which includes the errors of both clocks.
 
 [gateway_leases.pml](../specs/gateway_leases.pml) checks that the leases of an epoch fit the gateway across restarts.

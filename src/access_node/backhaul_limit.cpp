@@ -17,13 +17,14 @@ BackhaulLimit::BackhaulLimit(const Identity& self, const Tunables& tunables, Lin
 }
 
 void BackhaulLimit::begin_epoch(Epoch epoch) {
-  const RateBudget budget = leases_.compute_budget(epoch);
   const std::int64_t held_bps = links_.get_floors().get_rates()->get_held_bps();
+  const RateBudget budget = leases_.compute_budget(epoch, held_bps);
   is_cut_off_ = held_bps > budget.get_min_bps() && leases_.lacks_leases(epoch);
   if (is_cut_off_) {
     budget_.expected_bps = unlimited_bps;
   } else {
     budget_ = budget;
+    budget_.shorten_renewals(held_bps);
   }
   links_.set_budget(budget_, leases_.get_floor_capacity());
 }

@@ -27,10 +27,12 @@ void FloorRates::count_floors(const Rank& rank, Floor held, Floor requested, boo
   }
 }
 
-bool FloorRates::can_keep(FloorKind kind, Floor held, Floor floor) const {
+bool FloorRates::can_keep(FloorKind kind, Floor held, Floor floor, bool has_units) const {
   const std::int64_t added_bps = get_floor_bps(floor) - get_floor_bps(held);
-  return added_bps <= 0 ||
-         held_bps_ + added_bps <= (kind == FloorKind::first_unit ? expected_bps : secured_bps);
+  std::int64_t limit_bps = kind == FloorKind::first_unit ? expected_bps : secured_bps;
+  if (has_units && (held.is_empty() || held.cqi == floor.cqi))
+    limit_bps = std::max(limit_bps, get_retention_limit_bps());
+  return added_bps <= 0 || held_bps_ + added_bps <= limit_bps;
 }
 
 std::int64_t FloorRates::get_foreign_bps(const Rank& rank) const {

@@ -25,9 +25,15 @@ class FloorRates {
   std::int64_t get_held_bps() const { return held_bps_; }
   /// Negative while a preemption is pending.
   std::int64_t get_free_bps() const { return get_capacity_bps() - get_total_bps(); }
+  /// Returns the limit of the held floors for a link that already serves its user with the units of
+  /// a new floor. Waiting for a secured lease could only interrupt that.
+  std::int64_t get_retention_limit_bps() const {
+    return std::min(expected_bps, get_capacity_bps());
+  }
   /// True if the secured budget carries the held floors with `floor` in place of `held`. A floor
-  /// that only the present budget carries would soon be preempted.
-  bool can_keep(FloorKind kind, Floor held, Floor floor) const;
+  /// that only the present budget carries would soon be preempted. `has_units` means that the last
+  /// map gave the link the units of `floor`.
+  bool can_keep(FloorKind kind, Floor held, Floor floor, bool has_units) const;
   /// True if a floor of `rank` can grow by `rate_bps`.
   bool can_obtain(const Rank& rank, std::int64_t rate_bps, bool may_preempt) const;
   /// Returns the users that remain if whole floors are kept, in descending order of rank, while

@@ -140,7 +140,7 @@ bool FloorTable::guarantee_held_floor(UserId user) {
     if (free_units >= 0 || rank >= entry.rank) break;
     free_units += unit_count;
   }
-  entry.is_guaranteed = free_units >= 0;
+  entry.is_guaranteed = free_units >= 0 && !is_cut_for_backhaul(user);
   write_entry(user, entry);
   return entry.is_guaranteed;
 }
@@ -271,7 +271,11 @@ std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& pla
     const int added_units = placement.count_added_units(entry.rank.user, entry.requested);
     const bool may_preempt = room->is_reassignable && epoch >= entry.preemption_epoch;
     if (added_units > std::max(room->available_units, 0) && !may_preempt) continue;
-    if (rates_ && !rates_->can_keep(entry.rank.kind, entry.held, entry.requested)) continue;
+    const bool has_units =
+        placement.get_unit_count(entry.rank.user, beam) >= entry.requested.unit_count;
+    if (rates_ && !entry.is_guaranteed &&
+        !rates_->can_keep(entry.rank.kind, entry.held, entry.requested, has_units))
+      continue;
     if (limiter &&
         !limiter->take_rate(entry.rank.user, get_floor_bps(entry.requested), available_bps))
       continue;

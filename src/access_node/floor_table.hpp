@@ -136,6 +136,10 @@ class FloorTable {
 
   bool has_backhaul_for(const Rank& rank, const Entry& entry, Floor floor, bool may_preempt) const;
   std::optional<Epoch> find_backhaul_preemption_epoch() const;
+  /// True if the secured budget lacks the rate of the requests even without `cut_users`.
+  bool awaits_leases(std::span<const UserId> cut_users) const;
+  /// True if requests or a falling budget are about to end the held floor of `user`.
+  bool is_cut_for_backhaul(UserId user) const;
   void drop_requests_beyond_backhaul(std::vector<ClaimResult>& notices);
   std::vector<ClaimResult> list_backhaul_preemptions(Epoch epoch, const Placement& placement) const;
   /// Also lists the floors that a falling budget is about to end.

@@ -31,7 +31,7 @@ std::optional<Epoch> FloorTable::find_backhaul_preemption_epoch() const {
 void FloorTable::drop_requests_beyond_backhaul(std::vector<ClaimResult>& notices) {
   const auto drop_request = [&](UserId user) {
     const Entry entry = get_entry(user);
-    if (get_floor_bps(entry.requested) <= get_floor_bps(entry.held) ||
+    if (get_floor_bps(entry.requested) <= get_floor_bps(entry.held) || entry.is_guaranteed ||
         (entry.rank.kind == FloorKind::first_unit && entry.preemption_epoch)) {
       return false;
     }
@@ -46,17 +46,37 @@ void FloorTable::drop_requests_beyond_backhaul(std::vector<ClaimResult>& notices
   for (const UserId user : std::set(requesting_users_)) drop_request(user);
 }
 
+bool FloorTable::awaits_leases(std::span<const UserId> cut_users) const {
+  const auto is_first_unit = [&](UserId user) {
+    return entries_.at(user).rank.kind == FloorKind::first_unit;
+  };
+  if (std::ranges::any_of(requesting_users_, is_first_unit)) return false;
+  std::int64_t remaining_bps = rates_->get_total_bps();
+  for (const UserId user : cut_users) remaining_bps -= get_floor_bps(get_entry(user).held);
+  return remaining_bps > rates_->secured_bps;
+}
+
+bool FloorTable::is_cut_for_backhaul(UserId user) const {
+  return rates_ &&
+         (std::ranges::count(rates_->list_cuts(rates_->get_capacity_bps(), true), user) > 0 ||
+          std::ranges::count(rates_->list_cuts(rates_->expected_bps, false), user) > 0);
+}
+
 std::vector<ClaimResult> FloorTable::list_backhaul_preemptions(Epoch epoch,
                                                                const Placement& placement) const {
   std::vector<ClaimResult> preemptions;
   if (rates_->get_free_bps() >= 0) return preemptions;
   const std::optional<Epoch> first_epoch = find_backhaul_preemption_epoch();
   if (!first_epoch) return preemptions;
-  for (const UserId user : rates_->list_cuts(rates_->get_capacity_bps(), true)) {
+  const std::vector<UserId> users = rates_->list_cuts(rates_->get_capacity_bps(), true);
+  // Requests that still wait for their leases could not use the preempted rate.
+  const Epoch min_delay_epochs = awaits_leases(users) ? 1 : 0;
+  for (const UserId user : users) {
     const Entry entry = get_entry(user);
     if (entry.held.is_empty() || entry.rank.kind == FloorKind::first_unit) continue;
-    const Epoch delay_epochs = std::clamp<Epoch>(
-        *first_epoch - epoch, placement.get_preemption_delay(entry.held.beam), UINT8_MAX);
+    const Epoch delay_epochs =
+        std::clamp<Epoch>(std::max(*first_epoch - epoch, min_delay_epochs),
+                          placement.get_preemption_delay(entry.held.beam), UINT8_MAX);
     preemptions.push_back(
         {user, ClaimOutcome::preempted, 0, static_cast<std::uint8_t>(delay_epochs)});
   }

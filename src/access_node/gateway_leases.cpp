@@ -13,6 +13,8 @@ namespace {
 
 /// A gateway is suspected once the requests of this many whole epochs had no answer.
 constexpr int suspicion_round_count = 2;
+/// Until this many silent epochs, a node with scarce room asks only for the floors that it holds.
+constexpr int failover_round_count = 4;
 /// After an answer that took over an epoch, one silent epoch means nothing for this long.
 constexpr std::uint64_t slow_round_count = 50;
 /// A lease must outlast the loss of several requests in a row, so one loss adds copies.
@@ -22,10 +24,15 @@ constexpr Epoch min_reserve_epochs = 4;
 /// It is also due once the demand on a gateway that is not full has grown by this fraction.
 constexpr std::int64_t growth_divisor = 20;
 constexpr Duration min_request_interval = 10ms;
+/// A share counts for new floors up to this fraction of its gateway. A larger one shows that few
+/// nodes use the gateway, so it can fall sharply when another starts.
+constexpr std::int64_t share_credit_divisor = 16;
 /// A lease can reach this far beyond the last map: the clocks of both ends can be wrong.
 constexpr Epoch horizon_epochs = gateway_lease_epochs + 5;
 
 constexpr std::size_t preferred_gateway_count = 2;
+/// Scarce room alone makes a node use no more gateways than this.
+constexpr std::size_t max_scarce_gateway_count = 6;
 /// A node whose gateways are full asks one more after this many epochs.
 constexpr std::uint64_t probe_interval_rounds = 10;
 /// A node that lacks capacity for floors asks this many more in each epoch.
@@ -38,6 +45,11 @@ constexpr double min_portion = 0.02;
 /// Per epoch, so that a node returns to its preferred gateways where that costs nothing.
 constexpr double distant_portion_decay = 0.99;
 
+std::int64_t to_rate_limit(std::optional<std::uint64_t> limit_bps) {
+  return static_cast<std::int64_t>(
+      std::min<std::uint64_t>(limit_bps.value_or(unlimited_bps), unlimited_bps));
+}
+
 std::int64_t get_max_beam_rate_bps(const Identity& self) {
   return get_rate_bps({.cqi = max_cqi, .unit_count = units_per_beam},
                       self.network.get_bandwidth(self.id));
@@ -45,16 +57,20 @@ std::int64_t get_max_beam_rate_bps(const Identity& self) {
 
 }  // namespace
 
-bool GatewayLeases::Contact::is_suspected() const {
-  return silent_round_count > suspicion_round_count;
+// One epoch later, other gateways would have leased the epoch after this one's lease as shares.
+bool GatewayLeases::is_urgent(const Contact& contact) const {
+  return is_room_scarce_ && contact.sequence > 0 && round_count_ >= contact.slow_end_round;
+}
+
+bool GatewayLeases::is_suspected(const Contact& contact) const {
+  return contact.silent_round_count > (is_urgent(contact) ? 1 : suspicion_round_count);
 }
 
 GatewayLeases::GatewayLeases(const Identity& self, Epoch renewal_epochs)
     : self_(self),
       renewal_epochs_(renewal_epochs),
       is_bent_pipe_(is_bent_pipe(self.network, self.id)),
-      feeder_bps_(static_cast<std::int64_t>(std::min<std::uint64_t>(
-          get_feeder_bps(self.network, self.id).value_or(unlimited_bps), unlimited_bps))) {}
+      feeder_bps_(to_rate_limit(get_feeder_bps(self.network, self.id))) {}
 
 const std::vector<GatewayId>& GatewayLeases::get_reachable_gateways(Epoch epoch) {
   const Epoch start_epoch = get_interval_start(epoch);
@@ -71,20 +87,29 @@ bool GatewayLeases::is_reachable(GatewayId gateway, Epoch epoch) {
   return !is_bent_pipe_ || std::ranges::binary_search(get_reachable_gateways(epoch), gateway);
 }
 
+std::int64_t GatewayLeases::get_capacity_bps(GatewayId gateway) const {
+  return to_rate_limit(self_.network.get_gateway(gateway).capacity_bps);
+}
+
+std::int64_t GatewayLeases::get_rate_bps(GatewayId gateway, const Contact& contact, Epoch epoch,
+                                         Basis basis) const {
+  const bool is_slow = round_count_ < contact.slow_end_round;
+  if (basis == Basis::secured && contact.silent_round_count > (is_slow ? suspicion_round_count : 0))
+    return 0;
+  if (basis == Basis::held || !contact.is_member() || is_suspected(contact) ||
+      contact.rates_bps.empty() || contact.rates_bps.rbegin()->first < epoch_)
+    return contact.get_rate_bps(epoch);
+  return contact.predict_rate_bps(
+      epoch, is_room_scarce_ ? 0 : get_capacity_bps(gateway) / share_credit_divisor);
+}
+
 std::int64_t GatewayLeases::sum_rates(Epoch epoch, Basis basis) {
   // A bent pipe without a gateway covers no user, so its grants carry nothing.
   if (!has_gateway_limits(self_.network) || get_reachable_gateways(epoch).empty())
     return feeder_bps_;
   std::int64_t sum_bps = 0;
   for (const auto& [gateway, contact] : contacts_) {
-    const auto next = contact.rates_bps.upper_bound(epoch);
-    if (next == contact.rates_bps.begin() || !is_reachable(gateway, epoch)) continue;
-    const auto [last_epoch, rate_bps] = *std::prev(next);
-    const bool is_slow = round_count_ < contact.slow_end_round;
-    if (basis == Basis::secured &&
-        contact.silent_round_count > (is_slow ? suspicion_round_count : 0))
-      continue;
-    if (last_epoch == epoch || (basis != Basis::held && last_epoch >= epoch_)) sum_bps += rate_bps;
+    if (is_reachable(gateway, epoch)) sum_bps += get_rate_bps(gateway, contact, epoch, basis);
   }
   return std::min(sum_bps, feeder_bps_);
 }
@@ -93,26 +118,30 @@ bool GatewayLeases::has_ample_room() const {
   return std::ranges::all_of(contacts_, [&](const auto& entry) {
     const auto& [gateway, contact] = entry;
     const std::int64_t room_bps = contact.floor_capacity_bps - contact.demand.get_floor_bps();
+    if (contact.has_partial_standby && contact.is_member() && demand_.get_floor_bps() > 0)
+      return false;
     return contact.demand.get_floor_bps() == 0 ||
            2 * room_bps >= static_cast<std::int64_t>(
                                self_.network.get_gateway(gateway).capacity_bps.value_or(0));
   });
 }
 
-RateBudget GatewayLeases::compute_budget(Epoch epoch) {
+RateBudget GatewayLeases::compute_budget(Epoch epoch, std::int64_t held_bps) {
+  held_bps_ = held_bps;
+  is_room_scarce_ = !has_ample_room();
   RateBudget budget{.next_bps = unlimited_bps, .expected_bps = unlimited_bps};
   budget.rates_bps.fill(unlimited_bps);
   for (Epoch offset = 0; offset < renewal_epochs_; ++offset)
     budget.rates_bps[offset] = sum_rates(epoch + offset, Basis::held);
-  for (Epoch offset = 1; offset <= renewal_epochs_ + budget_notice_epochs; ++offset) {
-    budget.expected_bps = std::min(budget.expected_bps, sum_rates(epoch + offset, Basis::expected));
-    if (offset == renewal_epochs_) budget.next_bps = budget.expected_bps;
+  for (Epoch offset = 1; offset <= std::max(renewal_epochs_, 1 + budget_notice_epochs); ++offset) {
+    const std::int64_t rate_bps = sum_rates(epoch + offset, Basis::expected);
+    if (offset <= 1 + budget_notice_epochs)
+      budget.expected_bps = std::min(budget.expected_bps, rate_bps);
+    if (offset <= renewal_epochs_) budget.next_bps = std::min(budget.next_bps, rate_bps);
   }
   budget.secured_bps =
       std::min(budget.expected_bps, get_floor_capacity().compute_rate_bps(demand_));
-  const Epoch last_offset =
-      has_ample_room() ? renewal_epochs_ + budget_notice_epochs : gateway_lease_epochs;
-  for (Epoch offset = 0; offset <= last_offset; ++offset)
+  for (Epoch offset = 0; offset <= gateway_lease_epochs; ++offset)
     budget.secured_bps = std::min(budget.secured_bps, sum_rates(epoch + offset, Basis::secured));
   budget.is_scarce = budget.get_min_bps() == feeder_bps_ ||
                      compute_mean_level(list_usable_gateways(epoch)).has_value();
@@ -166,6 +195,10 @@ bool GatewayLeases::handle_lease(GatewayId gateway, const wire::CapacityLease& l
         decode_priority_rates(lease.priority_capacities_bps(), contact.floor_capacity_bps);
     contact.level_bps = lease.has_level_bps() ? std::optional(lease.level_bps()) : std::nullopt;
     contact.is_draining = lease.draining();
+    contact.has_partial_standby =
+        lease.rates_bps_size() > floor_only_epochs &&
+        static_cast<std::int64_t>(lease.rates_bps().rbegin()[floor_only_epochs]) <
+            contact.demand.get_floor_bps() + contact.demand.standby_bps;
   }
   std::vector<GatewayLeaseRecord> records;
   for (int index = 0; index < lease.rates_bps_size(); ++index) {
@@ -190,8 +223,8 @@ void GatewayLeases::suspend_renewals() {
 }
 
 std::vector<GatewayId> GatewayLeases::list_usable_gateways(Epoch epoch) {
-  const auto get_penalty = [](const Contact& contact) {
-    return 4 * contact.is_suspected() + 2 * contact.is_draining + (contact.sequence == 0);
+  const auto get_penalty = [this](const Contact& contact) {
+    return 4 * is_suspected(contact) + 2 * contact.is_draining + (contact.sequence == 0);
   };
   std::vector<GatewayId> gateways;
   int min_penalty = INT_MAX;
@@ -259,35 +292,42 @@ GatewayLeases::Shortage GatewayLeases::assess_members(std::span<const GatewayId>
     shortage.spare_bps += contacts_.at(gateway).floor_capacity_bps;
   shortage.has_failure = std::ranges::any_of(preferred, [&](GatewayId gateway) {
     const Contact& contact = contacts_.at(gateway);
-    return contact.is_suspected() || contact.is_draining || contact.floor_capacity_bps == 0;
+    return is_suspected(contact) || contact.is_draining || contact.floor_capacity_bps == 0;
   });
   const auto is_in_other_zone = [&](GatewayId gateway) {
     return self_.network.get_gateway(gateway).zone !=
            self_.network.get_gateway(usable.front()).zone;
   };
-  shortage.lacks_standby = shortage.has_failure && (contacts_.at(usable.front()).is_suspected() ||
+  shortage.lacks_standby = shortage.has_failure && (is_suspected(contacts_.at(usable.front())) ||
                                                     std::ranges::none_of(usable, is_in_other_zone));
   return shortage;
 }
 
-void GatewayLeases::review_contact(Contact& contact, Shortage& shortage) {
+bool GatewayLeases::needs_more_gateways(std::size_t added_count) const {
+  return is_room_scarce_ && contacts_.size() + added_count <= max_scarce_gateway_count;
+}
+
+void GatewayLeases::review_contact(Contact& contact, Shortage& shortage) const {
   if (contact.is_probe && contact.sequence > 0) {
     contact.is_probe = false;
     const bool has_gain =
         shortage.level_bps &&
         (!contact.level_bps || *contact.level_bps > min_level_gain * *shortage.level_bps);
-    if (contact.floor_capacity_bps > 0 && !contact.is_draining &&
-        (has_gain || shortage.spare_bps < 0 || shortage.lacks_standby)) {
+    // A gateway that is full of floors can still carry those of a higher priority.
+    const bool has_room = contact.floor_capacity_bps > 0 || contact.preempting_bps.back() > 0;
+    if (has_room && !contact.is_draining &&
+        (has_gain || needs_more_gateways(0) || shortage.spare_bps < 0 || shortage.lacks_standby)) {
       contact.portion = initial_portion;
     }
-  } else if (contact.is_suspected()) {
+  } else if (is_suspected(contact)) {
     // A probe over a slow relay needs longer than a suspicion.
     contact.is_probe &= contact.silent_round_count <= gateway_lease_epochs;
     if (contact.rates_bps.empty()) contact.portion = 0;
   } else if (contact.is_member()) {
     contact.portion *= distant_portion_decay;
     if (contact.portion >= min_portion) return;
-    const bool is_needed = shortage.has_failure || shortage.spare_bps < contact.floor_capacity_bps;
+    const bool is_needed = shortage.has_failure || needs_more_gateways(0) ||
+                           shortage.spare_bps < contact.floor_capacity_bps;
     contact.portion = is_needed ? min_portion : 0;
     if (!is_needed) shortage.spare_bps -= contact.floor_capacity_bps;
   }
@@ -295,7 +335,8 @@ void GatewayLeases::review_contact(Contact& contact, Shortage& shortage) {
 
 void GatewayLeases::start_probes(const Shortage& shortage) {
   const std::vector<GatewayId>& ranking = get_reachable_gateways(epoch_ + 1);
-  int probe_count = shortage.level_bps && round_count_ % probe_interval_rounds == 0;
+  int probe_count =
+      (shortage.level_bps || needs_more_gateways(1)) && round_count_ % probe_interval_rounds == 0;
   if (shortage.spare_bps < 0 || shortage.lacks_standby) probe_count = urgent_probe_count;
   for (std::size_t count = 0; probe_count > 0 && count < ranking.size(); ++count) {
     const GatewayId gateway = ranking[probe_rank_++ % ranking.size()];
@@ -315,8 +356,19 @@ void GatewayLeases::update_members(bool has_waiters) {
   start_probes(shortage);
 }
 
+// Terminals claim second floors when a node misses a probe. Those would take the leases that the
+// held floors of all nodes are about to need.
+bool GatewayLeases::is_failing_over() const {
+  return std::ranges::any_of(contacts_, [&](const auto& entry) {
+    const Contact& contact = entry.second;
+    return contact.demand.get_floor_bps() > 0 && is_urgent(contact) && is_suspected(contact) &&
+           contact.silent_round_count <= failover_round_count;
+  });
+}
+
 void GatewayLeases::set_demand(const CapacityDemand& demand) {
   demand_ = demand;
+  if (is_failing_over()) demand_.minimum_bps = std::min(demand.minimum_bps, held_bps_);
   demand_.elastic_bps =
       std::clamp<std::int64_t>(feeder_bps_ - demand.get_floor_bps(), 0, demand.elastic_bps);
 }
@@ -324,7 +376,6 @@ void GatewayLeases::set_demand(const CapacityDemand& demand) {
 void GatewayLeases::renew_leases(Epoch epoch, const CapacityDemand& demand, bool has_waiters) {
   if (!has_gateway_limits(self_.network)) return;
   epoch_ = epoch;
-  set_demand(demand);
   ++round_count_;
   std::erase_if(reachable_gateways_, [&](const auto& entry) {
     return std::abs(entry.first - epoch) > 2 * avoidance_interval_epochs;
@@ -333,6 +384,7 @@ void GatewayLeases::renew_leases(Epoch epoch, const CapacityDemand& demand, bool
     contact.rates_bps.erase(contact.rates_bps.begin(), contact.rates_bps.lower_bound(epoch));
     ++contact.silent_round_count;
   }
+  set_demand(demand);
   update_portions(list_usable_gateways(epoch + gateway_lease_epochs));
   update_members(has_waiters);
   send_requests(/*is_round=*/true);
@@ -350,7 +402,7 @@ void GatewayLeases::request_floors(Epoch epoch, const CapacityDemand& demand) {
   if (is_asleep) {
     epoch_ = epoch;
     update_members(/*has_waiters=*/false);
-  } else if (demand.get_floor_bps() <= demand_.get_floor_bps()) {
+  } else if (demand.get_floor_bps() <= demand_.get_floor_bps() || is_failing_over()) {
     return;
   }
   set_demand(demand);
@@ -363,12 +415,9 @@ void GatewayLeases::add_demands(Epoch epoch, Demands& demands) {
   std::vector<GatewayOffer> offers;
   for (const GatewayId gateway : gateways) {
     const Contact& contact = contacts_.at(gateway);
-    const GatewaySite& site = self_.network.get_gateway(gateway);
-    offers.push_back(
-        {site.zone,
-         std::min(contact.floor_capacity_bps,
-                  static_cast<std::int64_t>(site.capacity_bps.value_or(unlimited_bps))),
-         contact.demand.get_floor_bps(), contact.portion, contact.preempting_bps});
+    offers.push_back({self_.network.get_gateway(gateway).zone,
+                      std::min(contact.floor_capacity_bps, get_capacity_bps(gateway)),
+                      contact.demand.get_floor_bps(), contact.portion, contact.preempting_bps});
   }
   add_preempted_capacity(demand_, offers);
   for (auto gateway = gateways.begin();
@@ -386,6 +435,20 @@ void GatewayLeases::add_demands(Epoch epoch, Demands& demands) {
   }
 }
 
+// The other gateways can refuse the floors that move, and this one would give their rate away.
+void GatewayLeases::retain_floors(Demands& demands) const {
+  std::int64_t missing_bps = demand_.get_floor_bps();
+  for (const auto& [gateway, demand] : demands)
+    missing_bps -= std::min(demand.get_floor_bps(), contacts_.at(gateway).get_leased_floor_bps());
+  for (auto& [gateway, demand] : demands) {
+    const std::int64_t retained_bps = std::min(
+        contacts_.at(gateway).get_leased_floor_bps() - demand.get_floor_bps(), missing_bps);
+    if (retained_bps <= 0) continue;
+    demand.minimum_bps += retained_bps;
+    missing_bps -= retained_bps;
+  }
+}
+
 // Most of a request's cost is that of waking two processes, so a fresh lease skips one renewal.
 bool GatewayLeases::is_request_due(const Contact& contact, const CapacityDemand& demand,
                                    bool is_round) const {
@@ -396,7 +459,7 @@ bool GatewayLeases::is_request_due(const Contact& contact, const CapacityDemand&
   if (!contact.is_member() && !contact.is_probe && previous.get_floor_bps() == 0) return false;
   if (!is_round) return contact.is_member() && contact.sequence == 0;
   const bool is_fresh =
-      contact.silent_round_count == 1 && !contact.rates_bps.empty() &&
+      !is_room_scarce_ && contact.silent_round_count == 1 && !contact.rates_bps.empty() &&
       contact.rates_bps.rbegin()->first >= epoch_ + renewal_epochs_ + min_reserve_epochs;
   const std::int64_t added_bps =
       demand.standby_bps + demand.elastic_bps - previous.standby_bps - previous.elastic_bps;
@@ -407,6 +470,7 @@ void GatewayLeases::send_requests(bool is_round) {
   Demands demands;
   add_demands(epoch_ + 1, demands);
   if (is_bent_pipe_) add_demands(epoch_ + gateway_lease_epochs + 2, demands);
+  retain_floors(demands);
   ++sequence_;
   for (auto& [gateway, contact] : contacts_) {
     if (demands.contains(gateway)) contact.usable_round = round_count_;

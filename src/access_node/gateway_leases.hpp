@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "access_node/gateway_contact.hpp"
 #include "access_node/identity.hpp"
 #include "access_node/rate_budget.hpp"
 #include "protocol/messages.pb.h"
@@ -31,30 +32,14 @@ class GatewayLeases {
   /// Discards what would be outdated after a sleep. Leases stay until they expire.
   void suspend_renewals();
 
-  RateBudget compute_budget(Epoch epoch);
+  /// `held_bps` is the rate of the floors that the node has announced.
+  RateBudget compute_budget(Epoch epoch, std::int64_t held_bps);
   /// True if no gateway has answered for one of the epochs that the map of `epoch` can renew.
   bool lacks_leases(Epoch epoch);
   FloorCapacity get_floor_capacity() const;
 
  private:
-  struct Contact {
-    /// The leased rate of each recent epoch for which the gateway has answered.
-    boost::container::flat_map<Epoch, std::int64_t> rates_bps;
-    std::uint64_t sequence = 0;  ///< Of the newest lease. 0 before the first.
-    std::int64_t floor_capacity_bps = unlimited_bps;
-    PriorityRates preempting_bps{};  ///< See `FloorCapacity`.
-    std::optional<double> level_bps;
-    int silent_round_count = 0;
-    std::uint64_t slow_end_round = 0;
-    bool is_draining = false;
-    bool is_probe = false;  ///< It gets no demand until its first answer shows a gain.
-    double portion = 0;
-    std::uint64_t usable_round = 0;  ///< The last in which it got a part of the demand.
-    CapacityDemand demand;           ///< As last requested.
-
-    bool is_suspected() const;
-    bool is_member() const { return portion > 0; }
-  };
+  using Contact = GatewayContact;
 
   /// Why a node with inter-satellite links could use another gateway.
   struct Shortage {
@@ -72,10 +57,16 @@ class GatewayLeases {
   /// Which leases count.
   enum class Basis : std::uint8_t {
     held,
-    expected,  ///< A gateway's last rate continues beyond its last answer.
+    expected,  ///< The rate of a member that is not suspected continues beyond its last answer.
     secured,   ///< Likewise, but only of the gateways that answer in time.
   };
 
+  bool is_suspected(const Contact& contact) const;
+  /// True if one missing answer of `contact` already counts as its failure.
+  bool is_urgent(const Contact& contact) const;
+  std::int64_t get_capacity_bps(GatewayId gateway) const;
+  std::int64_t get_rate_bps(GatewayId gateway, const Contact& contact, Epoch epoch,
+                            Basis basis) const;
   std::int64_t sum_rates(Epoch epoch, Basis basis);
   /// Returns the members that answer and can carry traffic in `epoch`, or else the best others.
   std::vector<GatewayId> list_usable_gateways(Epoch epoch);
@@ -86,11 +77,18 @@ class GatewayLeases {
   void follow_visibility();
   Shortage assess_members(std::span<const GatewayId> preferred, bool has_waiters);
   /// Makes an answered probe a member, or lets a member that is not preferred fade out.
-  static void review_contact(Contact& contact, Shortage& shortage);
+  void review_contact(Contact& contact, Shortage& shortage) const;
   void start_probes(const Shortage& shortage);
-  /// True if no gateway of the node is half full of floors.
+  /// True if no gateway of the node is half full of floors, or lacks standby capacity for them.
   bool has_ample_room() const;
   void add_demands(Epoch epoch, Demands& demands);
+  /// Keeps floors in the `demands` of the gateways that carry them until others have leased them.
+  void retain_floors(Demands& demands) const;
+  /// True in the first epochs after an urgent gateway with floors has missed an answer.
+  bool is_failing_over() const;
+  /// True if room is scarce, and the node uses at most `max_scarce_gateway_count` gateways with
+  /// `added_count` more.
+  bool needs_more_gateways(std::size_t added_count) const;
   void set_demand(const CapacityDemand& demand);
   bool is_request_due(const Contact& contact, const CapacityDemand& demand, bool is_round) const;
   void send_requests(bool is_round);
@@ -104,9 +102,12 @@ class GatewayLeases {
   std::map<GatewayId, Contact> contacts_;
   Epoch epoch_ = 0;
   CapacityDemand demand_;
+  std::int64_t held_bps_ = 0;
   std::uint64_t sequence_ = 0;
   std::uint64_t round_count_ = 0;
   std::size_t probe_rank_ = 0;
+  /// `!has_ample_room()` at the last map. The node then renews in every epoch.
+  bool is_room_scarce_ = false;
   Time next_request_time_ = Time::min();
 };
 

@@ -37,9 +37,12 @@ std::vector<std::int64_t> split_floors(std::int64_t floor_bps, std::span<const G
   std::ranges::stable_sort(indexes, {}, get_room);
   for (const std::size_t index : indexes) {
     const auto room = static_cast<double>(get_room(index) + 1);
+    // Rounding up would assign a bit to a full gateway, and the floors would never be leased.
+    const auto share_bps =
+        static_cast<std::int64_t>(static_cast<double>(floor_bps) * room / room_sum);
     const std::int64_t added_bps =
         floor_bps < 0 ? std::max(floor_bps, -parts_bps[index])
-                      : std::min(scale_rate(floor_bps, room / room_sum), floor_bps);
+                      : (index == indexes.back() ? floor_bps : std::min(share_bps, floor_bps));
     parts_bps[index] += added_bps;
     floor_bps -= added_bps;
     room_sum = std::max(room_sum - room, 1.0);

@@ -302,7 +302,7 @@ std::vector<GrantChange> LinkTable::place_epoch(Epoch epoch, std::uint8_t max_re
     limiter_->begin_epoch(epoch, budget_);
     mark_preempted(floors_.preempt_for_backhaul(epoch, placement_));
   }
-  placement_.begin_epoch(max_renewal_epochs);
+  placement_.begin_epoch(std::min(max_renewal_epochs, budget_.max_renewal_epochs));
   expire_revoked_modulations();
   update_links();
   mark_preempted(floors_.grant_requests(epoch, placement_, limiter_ ? &*limiter_ : nullptr));

@@ -14,7 +14,8 @@ void LinkTable::limit_rates() {
   const FloorRates& rates = *floors_.get_rates();
   mapped_floor_bps_ = rates.get_held_bps();
   limiter_->update_allowances(
-      std::min(rates.get_total_bps(), budget_.get_min_bps()) - mapped_floor_bps_, placement_);
+      std::min(rates.get_total_bps(), budget_.get_min_bps()) - mapped_floor_bps_,
+      rates.get_retention_limit_bps() - rates.get_total_bps(), placement_);
   if (rates.get_free_bps() >= rates.get_capacity_bps() / contention_divisor) return;
   for (BeamIndex beam = 0; beam < static_cast<BeamIndex>(floors_.get_beam_count()); ++beam) {
     if (floors_.get_free_units(beam) < units_per_beam) placement_.note_contention(beam);
@@ -37,15 +38,11 @@ void LinkTable::add_backhaul_loads(int beam_count, std::vector<ForeignLoad>& loa
   }
 }
 
-// The link already serves its user, so waiting for a secured lease could only interrupt that.
 bool LinkTable::has_rate_for_floor(UserId user, Floor floor) const {
-  if (!limiter_) return true;
-  const FloorRates& rates = *floors_.get_rates();
-  const std::int64_t added_bps =
-      floors_.get_floor_bps(floor) - floors_.get_floor_bps(floors_.get_entry(user).held);
-  return limiter_->get_allowance_bps(user) >= floors_.get_floor_bps(floor) &&
-         (added_bps <= 0 || rates.get_held_bps() + added_bps <=
-                                std::min(rates.expected_bps, rates.get_capacity_bps()));
+  return !limiter_ ||
+         (limiter_->get_allowance_bps(user) >= floors_.get_floor_bps(floor) &&
+          floors_.get_rates()->can_keep(FloorKind::confirmed, floors_.get_entry(user).held, floor,
+                                        /*has_units=*/true));
 }
 
 bool LinkTable::has_rate_for_requests() const {

@@ -182,7 +182,8 @@ std::vector<RateLimiter::Link*> RateLimiter::list_demands() {
   return copies;
 }
 
-std::int64_t RateLimiter::select_copies(std::span<Link* const> copies, std::int64_t spare_bps) {
+std::int64_t RateLimiter::select_copies(std::span<Link* const> copies, std::int64_t spare_bps,
+                                        std::int64_t retainable_bps) {
   std::int64_t sum_bps = 0;
   const bool has_spare_for_all =
       std::accumulate(copies.begin(), copies.end(), std::int64_t{0},
@@ -193,6 +194,11 @@ std::int64_t RateLimiter::select_copies(std::span<Link* const> copies, std::int6
     const std::int64_t rate_bps = copy->get_rate_bps(copy->share.cap_units);
     const int margin = has_spare_for_all || copy->allowance_bps > 0 ? 1 : copy_start_margin;
     if (sum_bps + margin * rate_bps > spare_bps) continue;
+    // A new copy can be all that serves its minimum, so its terminal must be able to retain it.
+    if (copy->allowance_bps == 0) {
+      if (rate_bps > retainable_bps) continue;
+      retainable_bps -= rate_bps;
+    }
     copy->target_units = copy->share.cap_units;
     sum_bps += rate_bps;
   }
@@ -200,7 +206,7 @@ std::int64_t RateLimiter::select_copies(std::span<Link* const> copies, std::int6
 }
 
 // A new link goes first: its user can have lost another, and has a deadline for its first unit.
-void RateLimiter::assign_turns(std::int64_t rate_bps) {
+std::vector<RateLimiter::Link*> RateLimiter::assign_turns(std::int64_t rate_bps) {
   std::vector<Link*> waiting;
   for (Link& link : links_) {
     link.target_units = link.share.floor.unit_count;
@@ -213,19 +219,24 @@ void RateLimiter::assign_turns(std::int64_t rate_bps) {
     if (rate_bps < 0) break;
     link->target_units = 1;
   }
+  std::erase_if(waiting, [](const Link* link) { return link->target_units == 0; });
+  return waiting;
 }
 
-void RateLimiter::update_allowances(std::int64_t awaited_bps, Placement& placement) {
+void RateLimiter::update_allowances(std::int64_t awaited_bps, std::int64_t retainable_bps,
+                                    Placement& placement) {
   const std::vector<Link*> copies = list_demands();
   std::int64_t rate_bps = budget_.get_min_bps() - awaited_bps;
+  std::vector<Link*> turns;
   if (sum_rates_at_level(shares_, 0) > static_cast<double>(rate_bps)) {
-    assign_turns(rate_bps);
+    turns = assign_turns(rate_bps);
     level_units_ = 0;
   } else {
     if (!copies.empty()) {
       const double used_bps =
           sum_rates_at_level(shares_, static_cast<float>(tunables_.copy_level_units));
-      rate_bps -= select_copies(copies, rate_bps - static_cast<std::int64_t>(std::ceil(used_bps)));
+      rate_bps -= select_copies(copies, rate_bps - static_cast<std::int64_t>(std::ceil(used_bps)),
+                                retainable_bps);
     }
     level_units_ = balance_rates(shares_, rate_bps, static_cast<float>(tunables_.share_tolerance),
                                  mix_bits(epoch_));
@@ -237,7 +248,7 @@ void RateLimiter::update_allowances(std::int64_t awaited_bps, Placement& placeme
   for (const Link& link : links_) target_sums_[link.share.beam] += link.target_units;
   std::vector<int> previous_units(links_.size());
   std::ranges::transform(links_, previous_units.begin(), &Link::get_allowed_units);
-  apply_targets(awaited_bps);
+  apply_targets(awaited_bps, turns);
   for (auto previous = previous_units.begin(); const Link& link : links_) {
     if (*previous++ != link.get_allowed_units())
       placement.set_link(link.user, limit_share(link.share, link.get_allowed_units()));
@@ -245,7 +256,7 @@ void RateLimiter::update_allowances(std::int64_t awaited_bps, Placement& placeme
 }
 
 // Targets fit the budget, but a rate in quarantine is not available yet. Floors do not wait for it.
-void RateLimiter::apply_targets(std::int64_t awaited_bps) {
+void RateLimiter::apply_targets(std::int64_t awaited_bps, std::span<Link* const> turns) {
   for (Link& link : links_) {
     lower_allowance(link, link.get_rate_bps(link.target_units));
     link.allowance_bps = std::max(link.allowance_bps, link.get_floor_bps());
@@ -261,16 +272,18 @@ void RateLimiter::apply_targets(std::int64_t awaited_bps) {
       spare_bps += previous_bps - link.allowance_bps;
     }
   }
+  const auto raise_allowance = [&](Link& link, int max_units) {
+    const std::int64_t missing_bps =
+        link.get_rate_bps(std::min(link.target_units, max_units)) - link.allowance_bps;
+    if (missing_bps <= 0 || (link.share.is_copy && (max_units == 1 || missing_bps > spare_bps)))
+      return;
+    const std::int64_t added_bps = std::clamp<std::int64_t>(spare_bps, 0, missing_bps);
+    link.allowance_bps += added_bps;
+    spare_bps -= added_bps;
+  };
+  for (Link* link : turns) raise_allowance(*link, 1);
   for (const int max_units : {1, units_per_beam}) {
-    for (Link& link : links_) {
-      const std::int64_t missing_bps =
-          link.get_rate_bps(std::min(link.target_units, max_units)) - link.allowance_bps;
-      if (missing_bps <= 0 || (link.share.is_copy && (max_units == 1 || missing_bps > spare_bps)))
-        continue;
-      const std::int64_t added_bps = std::clamp<std::int64_t>(spare_bps, 0, missing_bps);
-      link.allowance_bps += added_bps;
-      spare_bps -= added_bps;
-    }
+    for (Link& link : links_) raise_allowance(link, max_units);
     spare_bps -= awaited_bps;
   }
 }

@@ -28,7 +28,9 @@ class RateLimiter {
   std::optional<LinkShare> set_link(UserId user, std::optional<LinkShare> share);
   /// Sets the links whose allowances change in `placement`. Requested floors wait for
   /// `awaited_bps`. The floors fit the budget, and have grown by no more than the available rate.
-  void update_allowances(std::int64_t awaited_bps, Placement& placement);
+  /// A copy starts only within `retainable_bps`, the rate that further floors could get at once.
+  void update_allowances(std::int64_t awaited_bps, std::int64_t retainable_bps,
+                         Placement& placement);
   /// Follows the placement of the map.
   void end_epoch(const Placement& placement);
 
@@ -74,9 +76,12 @@ class RateLimiter {
   /// Fills `shares_` and `share_demand_`, and returns the copies for which their beams have units.
   std::vector<Link*> list_demands();
   /// Returns the rate of the copies that fit `spare_bps`.
-  std::int64_t select_copies(std::span<Link* const> copies, std::int64_t spare_bps);
-  void assign_turns(std::int64_t rate_bps);
-  void apply_targets(std::int64_t awaited_bps);
+  std::int64_t select_copies(std::span<Link* const> copies, std::int64_t spare_bps,
+                             std::int64_t retainable_bps);
+  /// Returns the links without a floor that get a unit, in the order of their turns.
+  std::vector<Link*> assign_turns(std::int64_t rate_bps);
+  /// `turns` get their rates first.
+  void apply_targets(std::int64_t awaited_bps, std::span<Link* const> turns);
 
   Tunables tunables_;
   Bandwidth bandwidth_;

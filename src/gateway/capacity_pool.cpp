@@ -3,16 +3,18 @@
 #include <algorithm>
 #include <vector>
 
+#include "core/timing.hpp"
+
 namespace skylease::gateway {
 namespace {
 
 /// A silent node keeps its precedence for this long, which outlasts lost requests.
 constexpr Epoch demand_lifetime_epochs = 5;
-/// Only floors get the last epochs of a lease. A node can therefore turn a share into a floor at
-/// once: its request arrives before other nodes get the epochs that the share does not cover.
-constexpr Epoch share_lease_epochs = gateway_lease_epochs - 2;
 /// The headroom includes this fraction of the capacity, for first units.
 constexpr std::int64_t first_unit_headroom_divisor = 200;
+/// Exceeds the lead of a lease that an access node accepts, and the errors of both clocks.
+constexpr Epoch max_clock_step_wait_epochs =
+    gateway_lease_epochs + 2 * max_clock_error / epoch_duration;
 constexpr float max_weight = 1e12F;
 
 void shift_rates(auto& rates_bps, Epoch epoch_count) {
@@ -50,12 +52,16 @@ CapacityPool::CapacityPool(std::optional<std::uint64_t> capacity_bps)
     : capacity_bps_(static_cast<std::int64_t>(
           std::min<std::uint64_t>(capacity_bps.value_or(unlimited_bps), unlimited_bps))) {}
 
-void CapacityPool::restart_leases(Epoch first_epoch) {
-  // After a step back, the leased epochs are still to come.
+void CapacityPool::postpone_leases(Epoch first_epoch) {
   first_epoch_ = std::max(first_epoch_, first_epoch);
-  if (epoch_ && capacity_bps_ != unlimited_bps)
-    first_epoch_ = std::max(
-        first_epoch_, std::min(*epoch_ + gateway_lease_epochs, first_epoch + gateway_lease_epochs));
+}
+
+void CapacityPool::handle_clock_step(Epoch epoch) {
+  // Leases name epochs, so they remain valid whatever the clock says.
+  if (!epoch_ || epoch + gateway_lease_epochs >= *epoch_) return;
+  // After a step back, the leased epochs are still to come. Access nodes ignore distant ones.
+  if (capacity_bps_ != unlimited_bps)
+    postpone_leases(std::min(*epoch_, epoch + max_clock_step_wait_epochs) + gateway_lease_epochs);
   epoch_.reset();
   lessees_.clear();
 }
@@ -79,7 +85,7 @@ std::optional<wire::CapacityLease> CapacityPool::handle_request(
   lessee.floor_bps = std::min(lessee.demand.get_floor_bps(), capacity_bps_ - floor_sum_bps_);
   count_floors(lessee, 1);
   raise_rates(lessee, lessee.floor_bps, gateway_lease_epochs);
-  raise_rates(lessee, get_standby_target(lessee), share_lease_epochs);
+  raise_rates(lessee, get_standby_target(lessee), get_share_lease_epochs());
   raise_elastic_rates(lessee);
 
   wire::CapacityLease lease = make_lease(lessee);
@@ -152,7 +158,7 @@ void CapacityPool::allocate_shares() {
   level_bps_ =
       find_level(std::move(demands), left_bps - standby_bps - static_cast<double>(headroom_bps_));
   for (auto& [key, lessee] : lessees_)
-    raise_rates(lessee, get_standby_target(lessee), share_lease_epochs);
+    raise_rates(lessee, get_standby_target(lessee), get_share_lease_epochs());
   for (auto& [key, lessee] : lessees_) raise_elastic_rates(lessee);
 }
 
@@ -161,11 +167,17 @@ std::int64_t CapacityPool::get_standby_target(const Lessee& lessee) const {
          static_cast<std::int64_t>(static_cast<double>(lessee.demand.standby_bps) * standby_share_);
 }
 
+// If standby capacity is partial, the floors of a failed gateway need that of other nodes, and
+// their requests must arrive before it is leased again.
+Epoch CapacityPool::get_share_lease_epochs() const {
+  return gateway_lease_epochs - floor_only_epochs - (standby_share_ < 1 ? 1 : 0);
+}
+
 void CapacityPool::raise_elastic_rates(Lessee& lessee) {
   auto elastic_bps = static_cast<double>(lessee.demand.elastic_bps);
   if (level_bps_) elastic_bps = std::min(elastic_bps, *level_bps_ * lessee.demand.weight);
   raise_rates(lessee, get_standby_target(lessee) + static_cast<std::int64_t>(elastic_bps),
-              share_lease_epochs, headroom_bps_);
+              get_share_lease_epochs(), headroom_bps_);
 }
 
 void CapacityPool::raise_rates(Lessee& lessee, std::int64_t target_bps, Epoch epoch_count,

@@ -21,8 +21,11 @@ class CapacityPool {
   /// An absent `capacity_bps` is unlimited.
   explicit CapacityPool(std::optional<std::uint64_t> capacity_bps);
 
-  /// Forgets all leases, and leases nothing before `first_epoch`.
-  void restart_leases(Epoch first_epoch);
+  /// Leases nothing more before `first_epoch`.
+  void postpone_leases(Epoch first_epoch);
+  /// `epoch` is the current one after the step. Only a step back by more than a lease discards the
+  /// leases, and postpones further ones.
+  void handle_clock_step(Epoch epoch);
   /// Returns nothing for a request that a later one has overtaken. `request` is valid.
   std::optional<wire::CapacityLease> handle_request(AccessNodeId node,
                                                     const wire::CapacityRequest& request,
@@ -56,6 +59,7 @@ class CapacityPool {
   void allocate_floors();
   void allocate_shares();
   std::int64_t get_standby_target(const Lessee& lessee) const;
+  Epoch get_share_lease_epochs() const;
   /// Raises the first `epoch_count` rates of `lessee` toward `target_bps`, while `kept_bps` remain
   /// unleased.
   void raise_rates(Lessee& lessee, std::int64_t target_bps, Epoch epoch_count,

@@ -116,7 +116,6 @@ class Gateway final : public Node {
     std::optional<wire::CapacityLease> lease = pool_.handle_request(
         to_id<AccessNodeId>(source.index), request, get_epoch(clock_.get_time()));
     if (!lease) return true;
-    last_lease_time_ = context_.get_time();
     wire::Message message;
     *message.mutable_capacity_lease() = std::move(*lease);
     message.mutable_capacity_lease()->set_draining(is_draining_);
@@ -124,17 +123,15 @@ class Gateway final : public Node {
     return true;
   }
 
-  /// Leases no epoch that an earlier incarnation, or this one before a step of its clock, can have
-  /// leased. That clock can have been ahead of cluster time, and this one can be behind.
+  /// Leases no epoch that an earlier incarnation can have leased. Its clock can have been ahead of
+  /// cluster time, and this one can be behind.
   void await_earlier_leases() {
     pool_step_count_ = clock_.get_step_count();
-    const Time last_time = clock_.get_time() - (context_.get_time() - last_lease_time_);
-    const Epoch first_epoch =
-        get_epoch(last_time + max_clock_error + clock_.get_max_lag()) + gateway_lease_epochs;
-    if (network_.gateways[self_.index].capacity_bps)
-      pool_.restart_leases(first_epoch);
-    else
-      pool_.restart_leases(get_epoch(clock_.get_time()));
+    pool_.handle_clock_step(get_epoch(clock_.get_time()));
+    if (!network_.gateways[self_.index].capacity_bps) return;
+    const Time start_time = clock_.get_time() - (context_.get_time() - start_time_);
+    pool_.postpone_leases(get_epoch(start_time + max_clock_error + clock_.get_max_lag()) +
+                          gateway_lease_epochs);
   }
 
   /// If all gateways and controllers restart together, only access nodes still have cluster time.
@@ -164,7 +161,6 @@ class Gateway final : public Node {
   gateway::CapacityPool pool_;
   /// The steps of the clock that the leases of `pool_` follow. Absent after a restart.
   std::optional<std::uint64_t> pool_step_count_;
-  Time last_lease_time_ = start_time_;  ///< No incarnation has sent a lease since.
   bool is_draining_ = false;
   Time next_node_request_time_ = Time::min();
   std::uint64_t request_count_ = 0;

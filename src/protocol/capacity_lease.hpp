@@ -12,6 +12,9 @@ namespace skylease {
 
 /// A lease ends at most this many epochs after the start of the gateway's current one.
 inline constexpr Epoch gateway_lease_epochs = 1s / epoch_duration;
+/// Only floors get this many last epochs of a lease. A node can therefore turn a share into a floor
+/// at once: its request usually arrives before other nodes get the epochs after that share.
+inline constexpr Epoch floor_only_epochs = 2;
 
 /// The rate of an unlimited link. The sum of one for each possible gateway still fits 63 bits.
 inline constexpr std::int64_t unlimited_bps = 100'000'000'000'000;

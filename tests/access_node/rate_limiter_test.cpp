@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "access_node/gateway_contact.hpp"
+#include "access_node/lease_splitter.hpp"
 #include "access_node/link_table.hpp"
 #include "core/random.hpp"
 #include "radio/link_budget.hpp"
@@ -17,13 +19,23 @@ class RateLimiterTest : public testing::Test {
     set_limit(1000 * unit_bps);
   }
 
-  void set_limit(std::int64_t limit_bps) {
+  static RateBudget make_budget(std::int64_t limit_bps) {
     RateBudget budget{.next_bps = limit_bps,
                       .expected_bps = limit_bps,
                       .secured_bps = limit_bps,
                       .is_scarce = true};
     budget.rates_bps.fill(limit_bps);
-    links_.set_budget(budget, {limit_bps});
+    return budget;
+  }
+
+  void set_limit(std::int64_t limit_bps) { links_.set_budget(make_budget(limit_bps), {limit_bps}); }
+
+  ClaimOutcome claim_replacement(int user, Floor floor) {
+    const Claim claim{.user = to_id<UserId>(user),
+                      .kind = ClaimKind::replacement,
+                      .floor = floor,
+                      .cap_units = floor.unit_count};
+    return links_.apply_claim(claim, {.kind = FloorKind::confirmed, .user = claim.user}, epoch_);
   }
 
   /// A lower `user` has a higher rank.
@@ -128,6 +140,95 @@ TEST_F(RateLimiterTest, LinksTakeTurnsOnTooFewUnits) {
     for (int user = 0; user < 6; ++user) unit_sums[user] += get_units(user, 0);
   }
   EXPECT_EQ(unit_sums, std::vector<int>(6, 1));
+}
+
+TEST_F(RateLimiterTest, QuarantinedRatesGoToTheOldestTurns) {
+  tunables_.best_effort_grant_epochs = 3;
+  LinkTable links(tunables_);
+  links.enable_rate_limit(tunables_);
+  constexpr int user_count = 12;
+  for (int user = 0; user < user_count; ++user) {
+    links.apply_claim({.user = to_id<UserId>(user),
+                       .kind = ClaimKind::share,
+                       .floor = {0, test_cqi},
+                       .cap_units = 100},
+                      {}, 0);
+  }
+  std::vector<Epoch> last_epochs(user_count);
+  for (Epoch epoch = 1; epoch < 100; ++epoch) {
+    // A growing limit puts the ends of the quarantines into different epochs.
+    const std::int64_t limit_bps = std::min<Epoch>(2 * epoch, 6) * unit_bps;
+    links.set_budget(make_budget(limit_bps), {limit_bps});
+    links.place_epoch(epoch, UINT8_MAX);
+    for (int user = 0; user < user_count; ++user) {
+      if (links.get_placement().get_unit_count(to_id<UserId>(user), 0) > 0)
+        last_epochs[user] = epoch;
+      ASSERT_LE(epoch - last_epochs[user], 8) << "user " << user;
+    }
+  }
+}
+
+TEST_F(RateLimiterTest, FloorLastsUntilTheEpochThatLacksItsRate) {
+  claim_units(0, {0, test_cqi, 500}, 500);
+  place_epoch();
+  for (int leased_count = 2; leased_count >= 0; --leased_count) {
+    RateBudget budget = make_budget(1000 * unit_bps);
+    budget.rates_bps[leased_count] = 400 * unit_bps;
+    budget.shorten_renewals(500 * unit_bps);
+    links_.set_budget(budget, {1000 * unit_bps});
+    place_epoch();
+    EXPECT_EQ(get_units(0, 0), leased_count > 0 ? 500 : 0);
+    EXPECT_EQ(links_.get_placement().get_renewal_epochs(UserId{0}), std::max(leased_count, 1));
+  }
+}
+
+TEST_F(RateLimiterTest, GuaranteedRequestSurvivesAFallOfTheFloorCapacity) {
+  place_epoch();
+  ASSERT_EQ(claim_replacement(0, {0, test_cqi, 500}), ClaimOutcome::guaranteed);
+  RateBudget budget = make_budget(1000 * unit_bps);
+  budget.secured_bps = 400 * unit_bps;
+  links_.set_budget(budget, {400 * unit_bps});
+  place_epoch();
+  EXPECT_EQ(get_units(0, 0), 500);
+}
+
+TEST_F(RateLimiterTest, FloorThatARequestPreemptsGetsNoGuarantee) {
+  claim_units(1, {0, test_cqi, 600}, 600);
+  place_epoch();
+  claim_units(0, {1, test_cqi, 600}, 600, /*may_preempt=*/true);
+  EXPECT_EQ(claim_replacement(1, {0, test_cqi, 600}), ClaimOutcome::held);
+}
+
+TEST_F(RateLimiterTest, PreemptionWaitsForTheLeaseOfItsRequest) {
+  claim_units(1, {0, test_cqi, 400}, 400);
+  place_epoch();
+  RateBudget budget = make_budget(400 * unit_bps);
+  links_.set_budget(budget, {1000 * unit_bps});
+  ASSERT_EQ(claim_units(0, {1, test_cqi, 800}, 800, /*may_preempt=*/true), ClaimOutcome::granted);
+  for (int count = 0; count < 6; ++count) place_epoch();
+  EXPECT_EQ(get_units(1, 0), 400);
+  set_limit(1000 * unit_bps);
+  place_epoch();
+  EXPECT_EQ(get_units(0, 1), 800);
+}
+
+TEST(LeaseSplitterTest, FullGatewayGetsNoMoreFloorsThanItCarries) {
+  const std::vector<GatewayOffer> offers = {{ZoneId{0}, 1000, 1000}, {ZoneId{1}, 9000, 0}};
+  const std::vector<CapacityDemand> parts =
+      split_demand({.minimum_bps = 3000}, offers, /*balances_floors=*/false);
+  EXPECT_EQ(parts[0].minimum_bps, 1000);
+  EXPECT_EQ(parts[1].minimum_bps, 2000);
+}
+
+TEST(GatewayContactTest, PredictionContinuesOnlyTheEndOfALease) {
+  GatewayContact contact{.rates_bps = {{1, 900}, {5, 900}, {6, 100}, {7, 100}}};
+  EXPECT_EQ(contact.predict_rate_bps(3, 1000), 0);
+  EXPECT_EQ(contact.predict_rate_bps(6, 0), 100);
+  EXPECT_EQ(contact.predict_rate_bps(6, 300), 400);
+  EXPECT_EQ(contact.predict_rate_bps(9, 1000), 900);
+  contact.floor_capacity_bps = 0;
+  EXPECT_EQ(contact.predict_rate_bps(7, 1000), 100);
+  EXPECT_EQ(contact.predict_rate_bps(8, 1000), 0);
 }
 
 }  // namespace

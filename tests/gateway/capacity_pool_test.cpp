@@ -102,6 +102,23 @@ TEST_F(CapacityPoolTest, OnlyFirstUnitsTakeTheRatesOfEarlierMinimums) {
             (std::vector<std::int64_t>{1000, capacity_bps - 1000}));
 }
 
+TEST_F(CapacityPoolTest, SmallClockStepsInterruptNoLease) {
+  const CapacityDemand demand{.minimum_bps = capacity_bps};
+  run_epochs({{}, demand});
+  for (const Epoch step_epochs : {3, -1, 1}) {
+    pool_.handle_clock_step(epoch_ += step_epochs);
+    for (Epoch count = 0; count < 2 * gateway_lease_epochs; ++count)
+      ASSERT_EQ(run_epochs({demand, demand}, 1), (std::vector<std::int64_t>{0, capacity_bps}));
+  }
+}
+
+TEST_F(CapacityPoolTest, LargeStepBackWaitsForTheLeasedEpochs) {
+  const CapacityDemand demand{.minimum_bps = capacity_bps};
+  run_epochs({demand});
+  pool_.handle_clock_step(epoch_ -= gateway_lease_epochs + 3);
+  EXPECT_EQ(run_epochs({{}, demand}, 3 * gateway_lease_epochs).back(), capacity_bps);
+}
+
 TEST_F(CapacityPoolTest, SilentNodeLosesItsRate) {
   run_epochs({greedy_demand, {.minimum_bps = capacity_bps}});
   EXPECT_GT(run_epochs({greedy_demand})[0], capacity_bps * 9 / 10);

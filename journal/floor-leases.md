@@ -1,0 +1,46 @@
+# Floors that outlive their gateway leases
+
+## Problem
+
+22 of 1,000 seeds of `backhaul` failed (from 500000), 19 of them with `displaced_minimum`. A temporary build printed each node's budget, demand and leases per gateway in every epoch.
+Nearly all displacements had one form: the leases of a node had a gap of 1 to 3 epochs, several epochs ahead. A sent lease never falls, so nobody can fill a gap once others hold its epochs.
+
+## Mechanisms
+
+| Cause | Change |
+|---|---|
+| A dead gateway's lease ends up to 2 epochs before the shares that the others have leased by the time it is suspected | Where room is *scarce*, a node renews in every epoch and suspects after one missing answer. A gateway with partial standby capacity leases shares for 7 epochs, not 8 |
+| Terminals claim second floors on a missed probe, and those requests took the epochs that held floors needed 100 ms later | For three epochs after a missing answer, a node with scarce room asks only for the floors that it holds |
+| A node with one unlimited gateway saw ample room, and had no standby capacity | Partial standby capacity counts as scarce room, which makes a node use up to six gateways |
+| Floors left a gateway before another had leased them | They stay in its request until then |
+| The split rounded up, and gave one bit to a full gateway in every round. The node's last floor then never started | It rounds down |
+| The predicted rate continued across gaps, beyond a dead gateway's lease, and for gateways that the node was leaving | Only the end of an answering member's lease continues |
+| A floor started on a share whose fall was already leased | All ten epochs count. A share stands in for the last two only up to a sixteenth of its gateway |
+| A gap ended a floor up to four epochs early | Renewals get shorter instead |
+| A preemption took effect before its request was leased, and guarantees ignored the backhaul | The preemption waits. A guaranteed request is not dropped, and a floor that is about to end gets no guarantee |
+| A copy or share carried a new minimum, and ended in the next map | A copy starts only if it could become a floor. A request whose link has the units is granted on the leases of the next three epochs |
+| Each step of a calibrating clock made a restarted gateway wait another 1.25 s, for up to 4 s in all | Leases name epochs, so only a step back by over 1 s discards them. The wait counts from the start of the process |
+| Rates that left quarantine went to links in table order, so some never got their turn | They go in the order of the turns |
+| A node rejected a probed gateway that was full of lower priorities | It accepts it |
+
+Room is scarce for a node if one of its gateways is half full of floors, or leases less standby capacity than requested.
+
+## Gains
+
+The 33 failing scenarios were replayed with their own seed and five others, because a single replay passes by chance after any change of timing. The changes were measured in groups, not one by one.
+
+| After | Failed of 198 replays | Fresh seeds of `backhaul` |
+|---|---|---|
+| No change | 107 | 22 of 1,000 |
+| Early suspicion, shorter shares and renewals, more gateways, predictions | 67 | |
+| Floors stay until leased; no second floors in a failover | 57 | |
+| Clock steps, waiting preemptions, guarantees | 18 | 9 of 1,200 |
+| Rounding, turns, copies, the limit on shares | | 5 of 900 |
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Floor leases of 13 epochs | A restart and a preemption between nodes would take 0.3 s longer, too near the 2 s limit |
+| An unleased reserve in place of partial standby capacity | Best effort could not use it meanwhile |
+| Held floors precede requested ones at the gateway | It needs a further field in each request. The node's own restraint covers a failover, but not a node that never used the failed gateway |
