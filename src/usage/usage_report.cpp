@@ -12,6 +12,8 @@ using wire::UsageRecord;
 
 constexpr Epoch never = std::numeric_limits<Epoch>::max();
 constexpr std::uint64_t rate_sum_bps_per_byte = 8 * (1s / epoch_duration);
+/// Of a launcher's last stored time. That of an older directory can be earlier by any amount.
+constexpr Epoch max_stop_time_error_epochs = 2s / epoch_duration;
 
 /// In ascending order of precedence. An isolated host would blame the access nodes.
 enum class Evidence : std::uint8_t { none, outage, host_downtime, service };
@@ -80,8 +82,9 @@ class ClaimList {
 
  private:
   void add_downtimes(EpochRange epochs, const UsageRecord& record, const HostTimeline& host) {
-    for (const auto [start, end] : host.get_downtimes()) {
-      add_claim({{std::max(start, epochs.start), std::min(end, epochs.end)},
+    for (const auto [downtime, refutation_epoch] : host.get_downtimes()) {
+      if (record.end_epoch() > refutation_epoch) continue;
+      add_claim({{std::max(downtime.start, epochs.start), std::min(downtime.end, epochs.end)},
                  Evidence::host_downtime,
                  OutageCause::platform_down,
                  &record});
@@ -164,7 +167,7 @@ HostTimeline::HostTimeline(Records records) {
     if (record.kind() != UsageRecord::TENURE || record.assignment() < tenures_.back().assignment)
       continue;
     tenures_.push_back({record.end_epoch(), record.assignment(), record.reported_epoch()});
-    downtimes_.push_back({record.start_epoch(), record.end_epoch()});
+    downtimes_.push_back({{record.start_epoch(), record.end_epoch()}, never});
   }
   for (const UsageRecord& record : records) {
     if (record.kind() != UsageRecord::DOWNTIME) continue;
@@ -172,8 +175,9 @@ HostTimeline::HostTimeline(Records records) {
              std::ranges::upper_bound(tenures_, record.start_epoch(), {}, &Tenure::first_epoch));
          tenure != tenures_.end() && tenure->first_epoch < record.end_epoch(); ++tenure) {
       if (get_assigned_index(tenure->assignment) != record.assignment()) continue;
-      downtimes_.push_back({std::max(record.start_epoch(), tenure->first_epoch),
-                            std::min(record.end_epoch(), find_next_tenure(tenure->first_epoch))});
+      downtimes_.push_back({{std::max(record.start_epoch(), tenure->first_epoch),
+                             std::min(record.end_epoch(), find_next_tenure(tenure->first_epoch))},
+                            record.start_epoch() + max_stop_time_error_epochs});
     }
   }
 }

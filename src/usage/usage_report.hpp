@@ -62,6 +62,12 @@ struct UsageSelection {
   }
 };
 
+struct Downtime {
+  EpochRange epochs;
+  /// A service record that ends after this epoch shows that the instance was still running.
+  Epoch refutation_epoch = 0;
+};
+
 /// Which assignment of a terminal host had the duty when, and when the host did not serve.
 class HostTimeline {
  public:
@@ -74,7 +80,7 @@ class HostTimeline {
   Epoch find_next_tenure(Epoch epoch) const;
   /// Returns whether that tenure can have minimums without a record yet in `current_epoch`.
   bool is_next_tenure_unreported(Epoch epoch, Epoch current_epoch) const;
-  const std::vector<EpochRange>& get_downtimes() const { return downtimes_; }
+  const std::vector<Downtime>& get_downtimes() const { return downtimes_; }
 
  private:
   struct Tenure {
@@ -84,7 +90,7 @@ class HostTimeline {
   };
 
   std::vector<Tenure> tenures_;  ///< Ascending in both members.
-  std::vector<EpochRange> downtimes_;
+  std::vector<Downtime> downtimes_;
 };
 
 /// `records` is a result of `UsageStore::read_service` for the epochs of `selection`. An epoch is

@@ -194,6 +194,14 @@ class Machines:
             wait_until(lambda: all(host["served_by"] == host["name"]
                                    for host in cluster.get_status()["customer_hosts"]))
 
+    def restart_nodes(self):
+        """One command restarts the nodes of all machines."""
+        self.choose_machine().run_command("restart", "controller:*", "registry:*", "gateway:*",
+                                          "api_agent:*")
+
+    def replace_replicas(self):
+        self.choose_machine().run_command("replace", "controller:0.*", "registry:*")
+
     def apply_gateway(self):
         path = self.directory / "gateways.csv"
         path.write_text(f"name,lat_deg,lon_deg\nadded-{self.get_time_s():.0f},2,60\n")
@@ -236,5 +244,6 @@ class Machines:
 OPERATIONS = [
     "kill_satellite", "kill_leaders", "kill_machine", "split_region", "pause_machine",
     "fill_disks", "replace_machine", "revert_machine", "cut_machine", "slow_disks", "kill_registry",
-    "upgrade_machines", "apply_gateway", "rotate_keys", "join_machine", "crash_all",
+    "upgrade_machines", "restart_nodes", "replace_replicas", "apply_gateway", "rotate_keys",
+    "join_machine", "crash_all",
 ]

@@ -105,6 +105,16 @@ TEST_F(UsageTest, GapIsAnOutageOnlyWhileTheAssignedInstanceIsKnownToBeDown) {
   EXPECT_DOUBLE_EQ(usage.sum_days().get_availability().value(), 800.0 / 870);
 }
 
+TEST_F(UsageTest, DowntimeFromAnOlderDirectoryIsRefutedByLaterRecords) {
+  store->add_records(
+      1, {make_service({0, 400}, 0, {{{200, 205}, OutageCause::fade}}),
+          make_host_record(UsageRecord::DOWNTIME, {100, 900}, 0),
+          make_host_record(UsageRecord::TENURE, {480, 500}, 11), make_service({500, 1000}, 11)});
+  const TerminalUsage usage = read_usage(*store, 1000);
+  EXPECT_EQ(count_epochs(usage), (std::array<Epoch, 3>{895, 25, 80}));
+  EXPECT_EQ(usage.outages.at(0).cause, OutageCause::fade);
+}
+
 TEST_F(UsageTest, DayInsideALongDowntimeIsLost) {
   const EpochRange downtime{100, 3 * epochs_per_day};
   store->add_records(1, {make_service({0, 100}), make_service({downtime.end, downtime.end + 10}),
