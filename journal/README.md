@@ -98,6 +98,7 @@ Where one has a section "The resulting design", that section states today's rule
 - [uplink](uplink.md): The uplink as paired rates.
 - [backhaul](backhaul.md): Bent pipes, feeder links and gateway leases.
 - [gateway-priorities](gateway-priorities.md): Priorities at a full gateway.
+- [floor-leases](floor-leases.md): Floors keep their gateway leases when gateways fail or fill up.
 - [users-without-a-table](users-without-a-table.md): Users are a function of the seed.
 - [input-files](input-files.md): Reading element and site files.
 - [unusable-records](unusable-records.md): An unusable record is skipped, not fatal.
