@@ -89,15 +89,60 @@ so it also has the new copy rules, payloads and the uplink. Availability is from
 
 Late users after failures rose in all three runs. That was not attributed to a change.
 
+## Fewer evaluations of the channel
+
+At c8d99eb3 the radio took 36% of a terminal host. Its largest entry, 12%, was one instruction: the first load of an entry of the signal cache. Most queries only asked whether a
+link still had a signal, which the previous review had already predicted for the next 12.8 to 25.6 s.
+
+`LastingSignals` keeps that prediction for three access nodes of each fixed user, with whether any penalty applies until its end. It relies on the margin that reviews already use: CQI 4 is 6 dB above no signal,
+a dip between beams costs at most 3 dB, and a penalty 2.6 dB. An entry ends where the fade can change, and none spans an orbit update.
+
+The part here has 200,000 users in towns and villages from 100 to 40 degrees west, and runs for 40 s on 623 processes. Two programs ran at once on the same 4 cores of a busy machine. Most of these runs are invalid by generator lag, and none has a violation.
+Cores vary by 10% between pairs, so each step is a share of one `perf` profile, from one run.
+
+| Step | Its own gain | Kept |
+|---|---|---|
+| Lasting signals of standbys | The radio, relative to the rest of the host: 0.56 to 0.42. A simulation with 350,000 users has 45% fewer queries and 32% fewer misses | Yes |
+| Also of links with units; extended from their end; no lookup of absent penalties; a smaller vehicle | 0.42 to 0.37. These were not measured separately | Yes |
+| A signal cache of 512 entries instead of 4,096 | 0.37 to 0.34 | Yes |
+| Of 64 entries | 0.32. A city's searches need more keys, by estimate | No |
+| Sessions and node states in blocks; replay filters inline | Their readers: 6.2 to 4.9% of a host | Yes |
+| A renewal looks up only the penalties of new intervals | 4.7 to 3.1% | Yes |
+| The load generator prefetches no terminal for an early timer | 2.7 to 1.9% | Yes |
+| Timer slots start with 32 entries | 1.9% before and after | No |
+| The mesh of injected delays searches a disc first | 2.6 to 1.6% of an access node | Yes |
+| Reserved vectors in access nodes | `malloc` and `free`: 6.8 to 6.4%, which is within the noise | Yes |
+| glibc without its thread cache and fast bins; with 64 cached chunks and no fast bins | Hosts 0.37 to 0.41 cores; 0.36 in both | No |
+| A fixed user's vehicle has no `Motion`; lost nodes on the heap | 160 to 88 bytes; a terminal 456 to 416. The lasting signals add 24 | Yes |
+
+| Seeds 2 to 4 | c8d99eb3 | 54099d79 |
+|---|---|---|
+| Terminal hosts, cores | 0.427; 0.428; 0.388 | 0.371; 0.357; 0.333 |
+| Access nodes | 0.574; 0.550; 0.500 | 0.566; 0.532; 0.476 |
+| Peak memory, MiB | 845; 843; 837 | 819; 822; 824 |
+
+Without charged work, the histories of `demo`, `rain` and a city under the faults of `correlated-failures` are byte-identical. With it, hosts are charged for fewer signals, so histories shift. All 255 tests of the fault search passed.
+
+The first version kept its cached frames and signals when the network changed. A change can take effect after 18 s, so a cached position 25.6 s ahead made the signal of a retired satellite last. A change now clears both caches.
+
 ## What stands in the way
 
 Both targets are missed, and so are the intermediate ones of 7.5 cores and 5 GiB.
 
-- **Terminal hosts** are now the largest role, and gained nothing. A review costs about 6 µs with all else included. It touches a terminal, its links, antenna, vehicle, timers, signals and frames, each on another page, and prefetches
-  stall on those pages too. One record for each user, with its links and position inline, would halve the pages. That was not built.
+- **Terminal hosts** are the largest role. A review touches a terminal, its links, antenna, vehicle and timers, each on another page, and prefetches
+  stall on those pages too. One record for each user, with its links and position inline, would halve the pages. That was not built. The radio still takes a quarter.
 - **Access nodes** send six maps and beacons per epoch, because hosts divide each population separately, and a satellite therefore serves several hosts of one area. Hosts that divide the Earth would need other user identifiers.
-- **Memory**, scaled from the part above: hosts 2.2 GiB (a terminal 448 bytes before the uplink, a vehicle 168, a link 136), controllers up to 1.7 GiB, and access nodes about 1.2 GiB. Each satellite has 188 KiB of
-  orbits, only to compute injected delays. Epochs of 32 bits and a smaller vehicle for fixed users would save an estimated 0.5 GiB.
+- **Memory** of `setting-storm` at c8d99eb3: hosts 2,400 MiB, controllers 2,320, access nodes 1,190 and the registry 210. `heaptrack` of a simulation gives these bytes per user:
+
+  | Structure | Bytes | What would shrink it; none was built |
+  |---|---|---|
+  | Terminal; links | 416; 290 | A standby needs neither ranges nor the times of a grant |
+  | Five ledgers | 360 | Rows of 32 bytes with interned contracts. About 30 callers keep a pointer to a whole entry |
+  | Five Raft logs | 180 | Reading applied entries from the disk |
+  | Planner; forecast loads | 220; 65 | |
+  | Leases and links of access nodes | 190 | |
+
+  Each satellite also has 188 KiB of orbits, only to compute injected delays. Circular orbits without names would need a quarter of that.
 
 ## Peaks
 

@@ -79,6 +79,23 @@ All late users of that simulation lost their satellite within 1.5 s of the leade
 A new leader also reviewed idle users in the ledger's order, over 2.5 s, and now scans that queue for setting satellites. Together these took the region from 12 late users to 3, and 50,000 users under Starlink from 75 to 0.
 All of `zanthe-faults` has 14. Active users and minimums are still reviewed in the ledger's order, which leaves 43 of the Pacific fleet late. `setting-storm` was not run.
 
+## `double-grant` at full size
+
+One run at c8d99eb3 with seed 40101, beside other jobs. It has no violation, and is invalid by a generator lag of 27 ms. Planning took 23 ms at the median and 72 ms at p99. No change followed.
+
+**Reviewing a user only when its view changes would save little.** A view lasts 30 epochs, so that is 6,500 of a region's 7,600 reviews per epoch. A tile has about ten users on several satellites, so they share few results.
+The profile of one region is flat: no function of the pass has over 3.1% of the controllers' time. A p99 of 15 ms needs longer views, which cost modulation, or several planning threads.
+
+Of the 1,829 users who were late at a setting, 97% are at the edge of the coverage:
+
+| Users | Count | Another link 100 ms later |
+|---|---|---|
+| Beyond 71.5 degrees of latitude | 1,766 | 1,243. The other 523 could have left earlier only by giving up their last link |
+| Best effort elsewhere | 30 | All. Each was within 2.5 s of the pause or the second kill of the leader |
+| Minimums elsewhere | 33 | All. They were not traced |
+
+`setting-storm` with the same seed was valid, with no violation and 8 late users at settings. None was in its largest storm, of 200,650 users.
+
 ## The resulting design
 
 ### Method of the scheduler benchmark
