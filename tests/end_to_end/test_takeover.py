@@ -56,9 +56,9 @@ def wait_for_service(client, users):
     wait_until(lambda: all(map(is_served, users)))
 
 
-def export_rows(machines, table):
+def export_rows(machines, table, *options):
     result = machines["edge"].run_program(
-        "export", *(machine.directory for machine in machines.values()), table)
+        "export", *(machine.directory for machine in machines.values()), table, *options)
     return list(csv.DictReader(result.stdout.splitlines()))
 
 
@@ -138,3 +138,14 @@ def test_drained_machine_stops_and_returns_without_an_unrecorded_customer(machin
     assert "no_history" not in {row["cause"] for row in export_rows(machines, "outages")}
     assert {int(row["user"]) for row in export_rows(machines, "links")
             if row["end_reason"] == "takeover"} >= set(users)
+
+
+def test_window_has_the_customers_that_last_moved_before_its_segments(machines):
+    edge, other = machines["edge"], machines["other"]
+    users = create_customers(edge)
+    edge.check_safety(other.directory, machines["victim"].directory)  # Begins new segments.
+    other.run_command("down")
+    other.start_cluster()
+    run_for(edge, 2)
+    rows = export_rows(machines, "users", "--at", edge.get_status()["time_s"] - 1)
+    assert {int(row["user"]) for row in rows} >= set(users)

@@ -93,9 +93,10 @@ void add_external_users(const RunHistory& history, const Network& network, World
   for (const auto& [host, host_tenures] : tenures) {
     for (const Tenure& tenure : host_tenures) {
       if (tenure.duty.is_empty()) continue;
-      // An instance takes its positions from the rows, from the epoch of its start on.
-      add_external_rows(*tenure.file,
-                        {get_epoch(tenure.duty.start), get_epoch(tenure.duty.end) + 1}, world);
+      // An instance takes its positions from the rows, from the epoch of its start on. The opening
+      // rows of a file keep their earlier epochs.
+      const Time start = tenure.is_takeover ? tenure.duty.start : -infinite_time;
+      add_external_rows(*tenure.file, {get_epoch(start), get_epoch(tenure.duty.end) + 1}, world);
     }
   }
   for (const RecordFile* const file : list_instance_files(history)) {
