@@ -9,6 +9,7 @@ Example:
 
 import argparse
 import csv
+import itertools
 import json
 import os
 import random
@@ -73,6 +74,9 @@ class Cluster:
     def stop_machine(self, machine: str) -> None:
         subprocess.run([self.programs[machine], "down", "--state", self.directory / machine],
                        capture_output=True)
+
+    def connect_client(self, machine: str) -> skylease.Client:
+        return skylease.Client.from_directory(self.directory / machine)
 
     def get_time_s(self) -> float:
         return time.time() - self.start_s
@@ -143,19 +147,37 @@ def upgrade_in_turn(cluster: Cluster, program: Path) -> None:
         print(f"upgraded machine {machine} in {time.monotonic() - start_s:.1f} s", flush=True)
 
 
-def change_customers(client: skylease.Client, users: list[int], stop: threading.Event) -> float:
-    """Returns the longest time between two confirmed changes."""
+def change_customers(cluster: Cluster, machine: str, users: list[int],
+                     stop: threading.Event) -> tuple[float, dict[int, str]]:
+    """Returns the longest time between two confirmed changes, and the created terminals' names.
+
+    Every second change is a creation, whose loss no later change can hide. The next machine's API
+    is used once that of `machine` is down.
+    """
     generator = random.Random(0)
     longest_s, last_s = 0.0, time.monotonic()
-    while not stop.is_set():
+    names: dict[int, str] = {}
+    for index in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
         try:
-            client.get_terminal(generator.choice(users)).set_demand(
-                generator.randrange(BUSY_DEMAND_BPS))
-        except (skylease.ApiError, OSError):
+            client = cluster.connect_client(machine)
+            if index % 2:
+                name = f"created-{index}"
+                names[client.create_terminal(0, 10, name=name).user] = name
+            else:
+                client.get_terminal(generator.choice(users)).set_demand(
+                    generator.randrange(BUSY_DEMAND_BPS))
+        except (skylease.ApiError, OSError) as error:
+            if isinstance(error, OSError):
+                machine = MACHINE_NAMES[MACHINE_NAMES.index(machine) - 1]
             time.sleep(0.02)
             continue
         longest_s, last_s = max(longest_s, time.monotonic() - last_s), time.monotonic()
-    return longest_s
+    return longest_s, names
+
+
+def count_lost_creations(client: skylease.Client, names: dict[int, str]) -> int:
+    listed_names = {state.user: state.name for state in client.list_terminals()}
+    return sum(listed_names.get(user) != name for user, name in names.items())
 
 
 def find_longest_outages(cluster: Cluster, users: set[int], start_s: float,
@@ -199,12 +221,12 @@ def measure_event(cluster: Cluster, arguments: argparse.Namespace) -> None:
     # The worst case: the machine also leads the registry.
     index = int(leader.split(":")[1])
     machine, survivor = MACHINE_NAMES[index], MACHINE_NAMES[index - 1]
-    client = skylease.Client.from_directory(cluster.directory / survivor)
-    busy_users, minimums = create_customers(client, arguments.count, arguments.seed)
+    busy_users, minimums = create_customers(cluster.connect_client(survivor), arguments.count,
+                                            arguments.seed)
     time.sleep(SETTLING_S)
     stop = threading.Event()
     with ThreadPoolExecutor() as executor:
-        writer = executor.submit(change_customers, client, busy_users, stop)
+        writer = executor.submit(change_customers, cluster, survivor, busy_users, stop)
         try:
             start_s = cluster.get_time_s()
             if arguments.event == "rolling":
@@ -219,14 +241,16 @@ def measure_event(cluster: Cluster, arguments: argparse.Namespace) -> None:
             end_s = cluster.get_time_s() - 1
         finally:
             stop.set()
+    longest_wait_s, names = writer.result()
+    lost_count = count_lost_creations(cluster.connect_client(machine), names)
     run_on_all_machines(cluster.stop_machine)
     outages_s = find_longest_outages(cluster, minimums, start_s, end_s)
     report = json.loads(cluster.read_history("check", "--json"))
     print(f"{arguments.event}: longest outage of a minimum {outages_s[-1]:.1f} s, "
           f"p90 {outages_s[len(outages_s) * 9 // 10]:.1f} s, "
           f"{sum(outage_s > 0 for outage_s in outages_s)} of {len(outages_s)} had one")
-    if arguments.event not in ("rolling", "full-stop"):
-        print(f"longest time between confirmed changes: {writer.result():.1f} s")
+    print(f"longest time between confirmed changes: {longest_wait_s:.1f} s; "
+          f"{lost_count} of {len(names)} confirmed creations are lost")
     print(report["verdict"], {kind: count for kind, count in report["violations"].items() if count})
 
 
