@@ -1,5 +1,8 @@
 """Measures how long minimums are unserved when one of five machines fails, or all are upgraded.
 
+The event registry-outage stops the registry for 10 minutes, and meanwhile kills the region's leader
+and restarts a machine.
+
 The five launchers run on this machine, with 20 to 80 ms between their zones. A few customers offer
 far more traffic than the others, and the API changes them continuously.
 
@@ -34,8 +37,10 @@ BUSY_COUNT = 10
 BUSY_DEMAND_BPS = 50_000_000
 EPOCH_S = 0.1
 FAULT_DURATION_S = 8
+REGISTRY_OUTAGE_S = 600
 SETTLING_S = 6
 TIMEOUT_S = 60
+WRITER_COUNT = 8
 
 
 class Cluster:
@@ -135,6 +140,22 @@ def fail_machine(cluster: Cluster, fault: str, machine: str) -> float:
     return start_s
 
 
+def stop_registry(cluster: Cluster, machine: str, survivor: str) -> None:
+    cluster.run_command(survivor, "fault", "kill", "registry:*")
+    time.sleep(REGISTRY_OUTAGE_S / 3)
+    print(f"the leader is killed at {cluster.get_time_s():.1f} s", flush=True)
+    leader = cluster.run_command(survivor, "status")["regions"][0]["leader"]
+    cluster.run_command(survivor, "fault", "kill", leader, f"duration_s={FAULT_DURATION_S}")
+    time.sleep(REGISTRY_OUTAGE_S / 3)
+    print(f"machine {machine} restarts at {cluster.get_time_s():.1f} s", flush=True)
+    cluster.stop_machine(machine)
+    cluster.start_machine(machine)
+    time.sleep(REGISTRY_OUTAGE_S / 3)
+    if cluster.run_command(survivor, "status")["registry"]["leader"]:
+        raise RuntimeError("the registry has a leader; expected none")
+    cluster.run_command(survivor, "fault", "heal", "registry:*")
+
+
 def upgrade_in_turn(cluster: Cluster, program: Path) -> None:
     for machine in MACHINE_NAMES:
         start_s = time.monotonic()
@@ -147,22 +168,22 @@ def upgrade_in_turn(cluster: Cluster, program: Path) -> None:
         print(f"upgraded machine {machine} in {time.monotonic() - start_s:.1f} s", flush=True)
 
 
-def change_customers(cluster: Cluster, machine: str, users: list[int],
-                     stop: threading.Event) -> tuple[float, dict[int, str]]:
-    """Returns the longest time between two confirmed changes, and the created terminals' names.
+def change_customers(cluster: Cluster, machine: str, users: list[int], stop: threading.Event,
+                     seed: int) -> tuple[float, list[tuple[int, str]]]:
+    """Returns the longest time between two confirmed changes, and each created user and name.
 
     Every second change is a creation, whose loss no later change can hide. The next machine's API
     is used once that of `machine` is down.
     """
-    generator = random.Random(0)
+    generator = random.Random(seed)
     longest_s, last_s = 0.0, time.monotonic()
-    names: dict[int, str] = {}
+    created = []
     for index in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
         try:
             client = cluster.connect_client(machine)
             if index % 2:
-                name = f"created-{index}"
-                names[client.create_terminal(0, 10, name=name).user] = name
+                name = f"created-{seed}-{index}"
+                created.append((client.create_terminal(0, 10, name=name).user, name))
             else:
                 client.get_terminal(generator.choice(users)).set_demand(
                     generator.randrange(BUSY_DEMAND_BPS))
@@ -172,31 +193,36 @@ def change_customers(cluster: Cluster, machine: str, users: list[int],
             time.sleep(0.02)
             continue
         longest_s, last_s = max(longest_s, time.monotonic() - last_s), time.monotonic()
-    return longest_s, names
+    return longest_s, created
 
 
-def count_lost_creations(client: skylease.Client, names: dict[int, str]) -> int:
-    listed_names = {state.user: state.name for state in client.list_terminals()}
-    return sum(listed_names.get(user) != name for user, name in names.items())
-
-
-def find_longest_outages(cluster: Cluster, users: set[int], start_s: float,
-                         end_s: float) -> list[float]:
-    """Returns each user's longest time without grants for its minimum, in ascending order."""
-    epochs = range(int(start_s / EPOCH_S) + 1, int(end_s / EPOCH_S))
+def find_outages(cluster: Cluster, users: set[int], epochs: range) -> list[list[range]]:
+    """Returns for each user the intervals of epochs without grants for its minimum."""
     rates_bps: dict[int, Counter[int]] = defaultdict(Counter)
     for row in csv.DictReader(cluster.read_history("export", table="grants").splitlines()):
         if int(row["user"]) not in users or row["adopted"] != "1":
             continue
         for epoch in range(max(int(row["start_epoch"]), epochs.start), int(row["end_epoch"])):
             rates_bps[int(row["user"])][epoch] += int(row["rate_bps"])
-    outages_s = []
+    outages = []
     for user in users:
         served = [epochs.start - 1,
                   *(epoch for epoch in epochs if rates_bps[user][epoch] >= MIN_RATE_BPS),
                   epochs.stop]
-        outages_s.append(EPOCH_S * max(end - start - 1 for start, end in zip(served, served[1:])))
-    return sorted(outages_s)
+        outages.append([range(start + 1, end) for start, end in zip(served, served[1:])
+                        if end > start + 1])
+    return outages
+
+
+def print_outages(event: str, outages: list[list[range]], epochs: range) -> None:
+    longest_s = sorted(EPOCH_S * max(map(len, each), default=0) for each in outages)
+    print(f"{event}: longest outage of a minimum {longest_s[-1]:.1f} s, "
+          f"p90 {longest_s[len(outages) * 9 // 10]:.1f} s, "
+          f"{sum(map(bool, outages))} of {len(outages)} had one")
+    lost_counts = Counter(int(epoch * EPOCH_S) for each in outages for outage in each
+                          for epoch in outage)
+    print(f"availability {1 - lost_counts.total() / len(outages) / len(epochs):.4%}; "
+          f"lost epochs by second: {dict(sorted(lost_counts.items()))}")
 
 
 def create_customers(client: skylease.Client, count: int, seed: int) -> tuple[list[int], set[int]]:
@@ -225,12 +251,15 @@ def measure_event(cluster: Cluster, arguments: argparse.Namespace) -> None:
                                             arguments.seed)
     time.sleep(SETTLING_S)
     stop = threading.Event()
-    with ThreadPoolExecutor() as executor:
-        writer = executor.submit(change_customers, cluster, survivor, busy_users, stop)
+    with ThreadPoolExecutor(WRITER_COUNT) as executor:
+        writers = [executor.submit(change_customers, cluster, survivor, busy_users, stop, seed)
+                   for seed in range(WRITER_COUNT)]
         try:
             start_s = cluster.get_time_s()
             if arguments.event == "rolling":
                 upgrade_in_turn(cluster, arguments.new_program or arguments.program)
+            elif arguments.event == "registry-outage":
+                stop_registry(cluster, machine, survivor)
             elif arguments.event == "full-stop":
                 run_on_all_machines(cluster.stop_machine)
                 run_on_all_machines(cluster.start_machine)
@@ -241,16 +270,16 @@ def measure_event(cluster: Cluster, arguments: argparse.Namespace) -> None:
             end_s = cluster.get_time_s() - 1
         finally:
             stop.set()
-    longest_wait_s, names = writer.result()
-    lost_count = count_lost_creations(cluster.connect_client(machine), names)
+    waits_s, creations = zip(*(writer.result() for writer in writers))
+    created = set(itertools.chain(*creations))
+    listed = {(state.user, state.name)
+              for state in cluster.connect_client(machine).list_terminals()}
     run_on_all_machines(cluster.stop_machine)
-    outages_s = find_longest_outages(cluster, minimums, start_s, end_s)
+    epochs = range(int(start_s / EPOCH_S) + 1, int(end_s / EPOCH_S))
+    print_outages(arguments.event, find_outages(cluster, minimums, epochs), epochs)
+    print(f"longest time between a writer's confirmed changes: {max(waits_s):.1f} s; "
+          f"{len(created - listed)} of {len(created)} confirmed creations are lost")
     report = json.loads(cluster.read_history("check", "--json"))
-    print(f"{arguments.event}: longest outage of a minimum {outages_s[-1]:.1f} s, "
-          f"p90 {outages_s[len(outages_s) * 9 // 10]:.1f} s, "
-          f"{sum(outage_s > 0 for outage_s in outages_s)} of {len(outages_s)} had one")
-    print(f"longest time between confirmed changes: {longest_wait_s:.1f} s; "
-          f"{lost_count} of {len(names)} confirmed creations are lost")
     print(report["verdict"], {kind: count for kind, count in report["violations"].items() if count})
 
 
@@ -258,8 +287,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", type=Path)
     parser.add_argument("output_directory", type=Path)
-    parser.add_argument("event",
-                        choices=["kill", "pause", "cut", "destroy", "rolling", "full-stop"])
+    parser.add_argument("event", choices=["kill", "pause", "cut", "destroy", "rolling", "full-stop",
+                                          "registry-outage"])
     parser.add_argument("--new-program", type=Path, help="the version that rolling upgrades to")
     parser.add_argument("--count", type=int, default=5000)
     parser.add_argument("--seed", type=int, default=1)
