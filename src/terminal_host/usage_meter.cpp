@@ -16,6 +16,10 @@ constexpr Epoch replication_delay_epochs = 40;
 /// An account with this many is settled out of turn.
 constexpr std::size_t max_pending_change_count = 32;
 
+bool is_in_service(const terminal::Terminal& terminal) {
+  return terminal.is_admitted() || !terminal.links.empty();
+}
+
 }  // namespace
 
 UsageAccount* UsageMeter::find_account(UserId user) {
@@ -26,7 +30,7 @@ UsageAccount* UsageMeter::find_account(UserId user) {
 UsageAccount& UsageMeter::open_account(const terminal::Terminal& terminal, Epoch epoch,
                                        bool is_resumed) {
   if (!is_resumed) report_tenure();
-  settlement_queue_.push_back(terminal.user);
+  if (!accounts_.contains(terminal.user)) settlement_queue_.push_back(terminal.user);
   const wire::Customer row = rows_.find_row(terminal.user).value_or(wire::Customer());
   return *(accounts_[terminal.user] = std::make_unique<UsageAccount>(
                terminal, TerminalLabels{row.fleet(), row.name()}, epoch, is_resumed));
@@ -65,7 +69,10 @@ void UsageMeter::handle_review(const terminal::Terminal& terminal) {
   if (!terminal.admission.is_managed) return;
   const Epoch epoch = get_epoch(terminals_.get_time());
   UsageAccount* account = find_account(terminal.user);
-  if (!account && !terminal.is_admitted() && terminal.links.empty()) return;
+  if (!is_in_service(terminal)) {
+    if (!account) return;
+    closing_queue_.emplace_back(epoch + min_settlement_interval_epochs, terminal.user);
+  }
   if (!account) account = &open_account(terminal, epoch, /*is_resumed=*/false);
   account->observe_terminal(
       {terminal, terminals_.get_demand(terminal.user), network_, radio_, epoch});
@@ -111,25 +118,35 @@ void UsageMeter::settle_account(UserId user, Epoch end_epoch, bool is_taken_over
 void UsageMeter::settle_all_accounts(bool is_taken_over) {
   const Epoch epoch = get_epoch(context_.get_time());
   interruptions_.add_tick(epoch);
-  for (const UserId user : settlement_queue_) settle_account(user, epoch, is_taken_over);
+  for (const UserId user : settlement_queue_) {
+    if (find_account(user)) settle_account(user, epoch, is_taken_over);
+  }
+}
+
+void UsageMeter::settle_and_close_account(UserId user, Epoch end_epoch, Epoch min_epoch_count) {
+  const UsageAccount* const account = find_account(user);
+  if (!account) return;
+  if (account->get_settled_epoch() + min_epoch_count <= end_epoch) settle_account(user, end_epoch);
+  if (account->is_idle() && !is_in_service(terminals_.get_terminal(user))) accounts_[user].reset();
 }
 
 void UsageMeter::handle_timer() {
   const Epoch epoch = get_epoch(context_.get_time());
   interruptions_.add_tick(epoch);
   const Epoch end_epoch = epoch - settlement_delay_epochs;
-  for (std::size_t count = std::min(get_settlements_per_epoch(), accounts_.size()); count > 0;
-       --count) {
+  for (; !closing_queue_.empty() && closing_queue_.front().first <= end_epoch;
+       closing_queue_.pop_front())
+    settle_and_close_account(closing_queue_.front().second, end_epoch, 1);
+  std::size_t budget = get_settlements_per_epoch();
+  for (std::size_t count = settlement_queue_.size(); count > 0 && budget > 0; --count) {
     const UserId user = settlement_queue_.front();
     settlement_queue_.pop_front();
-    const UsageAccount& account = *find_account(user);
-    if (account.get_settled_epoch() + min_settlement_interval_epochs <= end_epoch)
-      settle_account(user, end_epoch);
-    const terminal::Terminal& terminal = terminals_.get_terminal(user);
-    if (account.is_idle() && !terminal.is_admitted() && terminal.links.empty()) {
-      accounts_.erase(user);
-    } else {
+    settle_and_close_account(user, end_epoch, min_settlement_interval_epochs);
+    if (find_account(user)) {
       settlement_queue_.push_back(user);
+      --budget;
+    } else {
+      accounts_.erase(user);
     }
   }
   shrink_if_sparse(accounts_);

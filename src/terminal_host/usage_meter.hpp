@@ -42,6 +42,8 @@ class UsageMeter : public terminal::GrantObserver {
   UsageAccount& open_account(const terminal::Terminal& terminal, Epoch epoch, bool is_resumed);
   void settle_account(UserId user, Epoch end_epoch, bool is_taken_over = false);
   std::size_t get_settlements_per_epoch() const;
+  /// Settles if at least `min_epoch_count` epochs are due, and closes the account if it is idle.
+  void settle_and_close_account(UserId user, Epoch end_epoch, Epoch min_epoch_count);
   void report_tenure();
 
   const Network& network_;
@@ -55,8 +57,11 @@ class UsageMeter : public terminal::GrantObserver {
   /// A host that never had a customer reports nothing.
   std::optional<wire::UsageRecord> unreported_tenure_;
   InterruptionLog interruptions_;
+  /// A closed account is null until its user reaches the front of `settlement_queue_`.
   boost::unordered_flat_map<UserId, std::unique_ptr<UsageAccount>> accounts_;
-  std::deque<UserId> settlement_queue_;  ///< The users of all accounts.
+  std::deque<UserId> settlement_queue_;  ///< The keys of `accounts_`.
+  /// The users whose service has ended, each with an epoch by which its grants have expired.
+  std::deque<std::pair<Epoch, UserId>> closing_queue_;
   /// Set while the terminals report the open grants of one user.
   std::vector<GrantSpan>* open_grants_ = nullptr;
 };

@@ -321,6 +321,41 @@ TEST_P(UsageSearchTest, FailedInstanceNeitherAddsServiceNorHidesAnOutage) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UsageSearchTest, list_search_seeds());
 
+class UsageOfManyCustomersTest : public UsageSearchTest {};
+
+// Settling all accounts in turn takes 10 s here.
+TEST_P(UsageOfManyCustomersTest, RecordsAreCompleteFiveSecondsAfterADeletion) {
+  customer_count = 2000;
+  create_customers();
+  cluster.run_until(6s);
+  users.resize(100);
+  for (const std::uint32_t user : users) {
+    wire::TerminalChange change;
+    change.set_user(user);
+    change.set_deletes_terminal(true);
+    send_change(change);
+  }
+  cluster.run_until(11s);
+  const auto collect_bytes = [this](bool is_final) {
+    for (int count = 0; count < 10; ++count) collect_records(is_final);
+    const customer::Calendar calendar{get_network().start};
+    usage::UsageReader reader(store,
+                              {calendar, calendar.get_day(0), calendar.get_day(0), get_epoch(11s)});
+    std::uint64_t byte_count = 0;
+    for (const std::uint32_t index : users) {
+      const auto user = to_id<UserId>(index);
+      const TerminalHostId host = get_network().get_terminal_host(user);
+      byte_count += reader.read_terminal(user, host).sum_days().downlink_bytes;
+    }
+    return byte_count;
+  };
+  const std::uint64_t byte_count = collect_bytes(/*is_final=*/false);
+  EXPECT_GT(byte_count, 0);
+  EXPECT_EQ(byte_count, collect_bytes(/*is_final=*/true));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UsageOfManyCustomersTest, testing::Values(0));
+
 class UsageUnderOneSatelliteTest : public UsageSearchTest {};
 
 // Each fault hits most customers, and can count one epoch too many. See journal/service-records.md.
