@@ -21,3 +21,7 @@ log rows. Snapshots, copies, listings and the reconciliation read the tombstone,
 
 **Noise in the test.** Over 40,000 deletions its figure varied from 139 to 294 bytes, against a limit of 256, also at ef17624. Another trim 3 s after the last deletion changed nothing (171 to 262). The measured
 pass now has 120,000 deletions and the same limit, and gives 176 to 196.
+
+**Usage accounts.** With service records, 200,000 admitted and deleted customers left 68 to 76 MiB instead of 49. An account closed only in its turn, and the turns per epoch fell with the number of accounts, so tens of thousands
+lay between the rows that stay. A later trim returned nothing. A released terminal's account now closes within 3 s, which leaves 56 MiB (one run), and its records are complete as early:
+`UsageOfManyCustomersTest.RecordsAreCompleteFiveSecondsAfterADeletion`.

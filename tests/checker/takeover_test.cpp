@@ -57,6 +57,29 @@ TEST_F(TakeoverCheckTest, RestatedAssignmentIsNoTakeover) {
   EXPECT_TRUE(tenures[1].is_takeover);
 }
 
+TEST_F(TakeoverCheckTest, RestatedPositionAppliesAlthoughItPrecedesItsFile) {
+  scenario.populations[0].external = true;
+  RecordedRun run = record_run();
+  run.network.standby_count = 1;
+  const auto host = to_id<TerminalHostId>(run.network.get_first_customer_host());
+  const auto add_file = [&](int instance, AssignmentRecord assignment, ExternalRecord position) {
+    RecordFile& file =
+        run.history.files.emplace_back(RecordFile{get_instance_address(host, instance)});
+    HistoryWriter writer(&file.contents);
+    writer.add_assignment(assignment);
+    writer.add_record(position);
+    writer.close();
+  };
+  // Both files start at a rotation. The takeover and a move have happened between the two.
+  add_file(0, {6s, 0}, {.epoch = 5, .lat_microdeg = 1});
+  add_file(1, {9s, 11}, {.epoch = 80, .lat_microdeg = 2});
+  add_external_users(run.history, run.network, run.world);
+  const ExternalUsers& users = run.world.get_external_users();
+  ASSERT_TRUE(users.find_last_record(UserId{0}));
+  EXPECT_EQ(users.find_record(UserId{0}, 89)->lat_microdeg, 1);
+  EXPECT_EQ(users.find_record(UserId{0}, 90)->lat_microdeg, 2);
+}
+
 /// The host of user 0 is taken over at 10 s.
 class TakeoverExcuseTest : public PlantedHistoryTest {
  protected:

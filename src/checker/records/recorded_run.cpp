@@ -67,14 +67,17 @@ const history::Window& find_window(std::span<const history::Window> windows, Utc
                   fmt::join(spans, ", "), format_utc_time(start)));
 }
 
-/// Adds the names of `file`, and its rows that take effect in `epochs`.
-void add_external_rows(const RecordFile& file, EpochSpan epochs, World& world) {
+/// Adds the names of `file`, and its rows that take effect in `epochs`. A position applies no
+/// earlier than `min_epoch`.
+void add_external_rows(const RecordFile& file, EpochSpan epochs, Epoch min_epoch, World& world) {
   const HistoryReader reader(file);
-  reader.visit_rows<ExternalRecord>([&](const ExternalRecord& row) {
+  reader.visit_rows<ExternalRecord>([&](ExternalRecord row) {
     if (!world.is_external(row.user)) {
       reader.throw_input_error(fmt::format("user {} is not external", to_index(row.user)));
     }
-    if (epochs.contains(row.epoch)) world.get_external_users().add_record(row);
+    if (!epochs.contains(row.epoch)) return;
+    row.epoch = std::max(row.epoch, min_epoch);
+    world.get_external_users().add_record(row);
   });
   reader.visit_rows<BookingRecord>([&](const BookingRecord& row) {
     if (!decode_booking_list(row)) {
@@ -89,14 +92,19 @@ void add_external_rows(const RecordFile& file, EpochSpan epochs, World& world) {
 }  // namespace
 
 void add_external_users(const RunHistory& history, const Network& network, World& world) {
+  const EpochSpan all_epochs{get_epoch(-infinite_time), get_epoch(infinite_time)};
   const Tenures tenures = read_tenures(history, network);
   for (const auto& [host, host_tenures] : tenures) {
+    Epoch previous_end_epoch = all_epochs.start;
     for (const Tenure& tenure : host_tenures) {
       if (tenure.duty.is_empty()) continue;
-      // An instance takes its positions from the rows, from the epoch of its start on. The opening
-      // rows of a file keep their earlier epochs.
-      const Time start = tenure.is_takeover ? tenure.duty.start : -infinite_time;
-      add_external_rows(*tenure.file, {get_epoch(start), get_epoch(tenure.duty.end) + 1}, world);
+      // A successor records all positions in the epoch of its start. After a rotation, a file
+      // restates each with its original epoch.
+      const Epoch start_epoch =
+          tenure.is_takeover ? get_epoch(tenure.duty.start) : all_epochs.start;
+      const Epoch end_epoch = get_epoch(tenure.duty.end);
+      add_external_rows(*tenure.file, {start_epoch, end_epoch + 1},
+                        std::exchange(previous_end_epoch, end_epoch), world);
     }
   }
   for (const RecordFile* const file : list_instance_files(history)) {
@@ -108,7 +116,7 @@ void add_external_users(const RunHistory& history, const Network& network, World
     };
     if (!tenures.contains(host) &&
         std::ranges::any_of(world.get_populations(), is_external_on_host))
-      add_external_rows(*file, {get_epoch(-infinite_time), get_epoch(infinite_time)}, world);
+      add_external_rows(*file, all_epochs, all_epochs.start, world);
   }
 }
 
