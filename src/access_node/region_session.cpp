@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/timing.hpp"
+#include "protocol/lease_report.hpp"
 #include "topology/relay_paths.hpp"
 
 namespace skylease::access_node {
@@ -121,20 +122,12 @@ void RegionSession::open_session(const wire::Fence& fence) {
   fence_repeat_count_ = 0;
   if (!has_leases_) lease_expiry_ = self_.context.get_time() + shared_.lease_duration;
 
-  const std::vector<UserLease> leases = shared_.links.get_leases().list_leases(region_);
-  wire::LeaseReport report;
-  for (auto next = leases.begin(); !report.leases_complete();) {
-    report.Clear();
-    for (std::size_t byte_count = 0;
-         next != leases.end() && byte_count < get_report_budget_bytes(self_);) {
-      byte_count += append_row(*report.mutable_leases(), *next++);
-    }
-    report.set_leases_complete(next == leases.end());
-    if (stream_->enqueue_payload(report.SerializeAsString()) == 1) {
-      fence_reply_.emplace().set_sequence(1);
-      fence_reply_->set_payload(report.SerializeAsString());
-    }
-  }
+  std::vector<std::string> payloads =
+      encode_lease_reports(shared_.links.get_leases().list_leases(region_),
+                           get_report_budget_bytes(self_), fence.accepts_standby_lists());
+  fence_reply_.emplace().set_sequence(1);
+  fence_reply_->set_payload(payloads.front());
+  for (std::string& payload : payloads) stream_->enqueue_payload(std::move(payload));
   // A failover has already used much of the time in which these must be adopted.
   report_claims(/*interval_epochs=*/1);
 }

@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "core/timing.hpp"
+#include "protocol/lease_report.hpp"
 #include "topology/relay_paths.hpp"
 
 namespace skylease::controller {
@@ -125,7 +126,7 @@ void NodeSession::handle_segment(const wire::SessionSegment& message, GatewayId 
 bool NodeSession::apply_lease_report(const std::string& payload) {
   wire::LeaseReport report;
   if (!report.ParseFromString(payload)) return false;
-  const auto leases = decode_rows<UserLease>(report.leases());
+  const auto leases = decode_reported_leases(report);
   const auto unmet_users = decode_rows<UserId>(report.unmet_users());
   const auto claims = decode_rows<UserLease>(report.claims());
   if (!leases || !unmet_users || !claims || (state_.leases_complete && !leases->empty()))
@@ -216,6 +217,7 @@ void NodeSession::send_fence() {
   fence.set_confirmed_incarnation(confirmed_incarnation_);
   state_.provisional = !environment_.replica.is_leader();
   fence.set_provisional(state_.provisional);
+  fence.set_accepts_standby_lists(true);
   send_on_two_paths(message);
   const int factor = ++state_.fence_count < prompt_fence_count
                          ? 1

@@ -14,17 +14,21 @@ wire::UserGroup encode_group(BeamIndex beam, std::span<const UserId> users) {
   return group;
 }
 
-std::optional<std::vector<UserId>> decode_group(const wire::UserGroup& group) {
-  if (group.beam() >= max_beams_per_node || group.user_deltas().empty()) return std::nullopt;
+std::optional<std::vector<UserId>> decode_user_deltas(const PackedValues& deltas) {
   std::vector<UserId> users;
-  users.reserve(group.user_deltas_size());
+  users.reserve(deltas.size());
   std::uint32_t index = 0;
-  for (const std::uint32_t delta : group.user_deltas()) {
+  for (const std::uint32_t delta : deltas) {
     index += delta;
     if (!users.empty() && index <= to_index(users.back())) return std::nullopt;
     users.push_back(to_id<UserId>(index));
   }
   return users;
+}
+
+std::optional<std::vector<UserId>> decode_group(const wire::UserGroup& group) {
+  if (group.beam() >= max_beams_per_node || group.user_deltas().empty()) return std::nullopt;
+  return decode_user_deltas(group.user_deltas());
 }
 
 }  // namespace skylease

@@ -8,6 +8,7 @@
 #include "core/identifiers.hpp"
 #include "core/resources.hpp"
 #include "protocol/messages.pb.h"
+#include "protocol/packed_rows.hpp"
 
 namespace skylease {
 
@@ -20,6 +21,9 @@ inline constexpr Cqi group_cqi = 1;
 
 /// `users` must be strictly ascending.
 wire::UserGroup encode_group(BeamIndex beam, std::span<const UserId> users);
+/// `deltas` has the first user, then the difference to each next one. Returns nothing unless the
+/// users ascend strictly.
+std::optional<std::vector<UserId>> decode_user_deltas(const PackedValues& deltas);
 /// Returns the users in ascending order. Returns nothing if there is none, one repeats, or the beam
 /// exists on no access node.
 std::optional<std::vector<UserId>> decode_group(const wire::UserGroup& group);
