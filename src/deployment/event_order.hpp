@@ -2,16 +2,33 @@
 #pragma once
 
 #include <algorithm>
+#include <string_view>
 #include <utility>
 
 #include "core/node.hpp"
 
 namespace skylease {
 
-/// Whether a node of `role` handles the message before all others. Raft must not wait for a flood.
-constexpr bool has_input_priority(Role role, const Envelope& envelope) {
-  if (role == Role::registry) return envelope.source.role == Role::registry;
-  return role == Role::controller && envelope.source.role != Role::access_node;
+/// A node handles a message only while none of an earlier class has arrived.
+enum class InputClass : std::uint8_t {
+  peer,  ///< Raft must not wait for a flood.
+  regular,
+  /// Requests and reports, whose volume has no bound. Lease reports, claims and the
+  /// acknowledgements of plans must not wait behind them.
+  uplink
+};
+inline constexpr std::size_t input_class_count = 3;
+
+/// The first byte of a serialized `wire::Message` with an `uplink`: field 1, length-delimited.
+inline constexpr char uplink_message_tag = 1 << 3 | 2;
+
+/// Returns the class of a message to a node of `role`.
+constexpr InputClass get_input_class(Role role, const Envelope& envelope,
+                                     std::string_view payload) {
+  if (role == Role::registry && envelope.source.role == Role::registry) return InputClass::peer;
+  if (role != Role::controller) return InputClass::regular;
+  if (envelope.source.role != Role::access_node) return InputClass::peer;
+  return payload.starts_with(uplink_message_tag) ? InputClass::uplink : InputClass::regular;
 }
 
 /// Decides whether a node's due timer or its waiting messages come first.

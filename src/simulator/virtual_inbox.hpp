@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -26,18 +27,21 @@ class VirtualInbox {
   explicit VirtualInbox(Role role) : role_(role) {}
 
   void push_datagram(Datagram datagram) {
-    Heap& heap = has_input_priority(role_, datagram.envelope) ? priority_heap_ : heap_;
+    Heap& heap = heaps_[to_index(get_input_class(role_, datagram.envelope, datagram.payload))];
     heap.push_back(std::move(datagram));
     std::ranges::push_heap(heap, arrives_later);
   }
 
   Time get_next_arrival() const {
-    return std::min(get_next_arrival(priority_heap_), get_next_arrival(heap_));
+    Time arrival = infinite_time;
+    for (const Heap& heap : heaps_) arrival = std::min(arrival, get_next_arrival(heap));
+    return arrival;
   }
 
   /// Requires that a datagram has arrived by `now`.
   Datagram pop_datagram(Time now) {
-    Heap& heap = get_next_arrival(priority_heap_) <= now ? priority_heap_ : heap_;
+    Heap& heap = *std::ranges::find_if(
+        heaps_, [&](const Heap& other) { return get_next_arrival(other) <= now; });
     std::ranges::pop_heap(heap, arrives_later);
     Datagram datagram = std::move(heap.back());
     heap.pop_back();
@@ -57,8 +61,7 @@ class VirtualInbox {
   }
 
   Role role_;
-  Heap priority_heap_;
-  Heap heap_;
+  std::array<Heap, input_class_count> heaps_;
 };
 
 }  // namespace skylease::simulator

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/messages.pb.h"
+
 namespace skylease {
 namespace {
 
@@ -9,6 +11,23 @@ namespace {
 Time find_firing_time(TimerGate& gate, Time now, Duration iteration_duration) {
   while (!gate.should_fire_timer(now, true, Time::min()) && now < 1min) now += iteration_duration;
   return now;
+}
+
+TEST(InputClassTest, ControllerHandlesPeersThenSessionsThenUplinks) {
+  const NodeAddress controller{Role::controller, 0};
+  const Envelope from_node{{Role::access_node, 0}, controller, GatewayId{0}};
+  wire::Message message;
+  message.set_assignment(7);
+  message.mutable_uplink()->set_batch("rows");
+  const std::string uplink = message.SerializeAsString();
+  message.mutable_session_segment()->set_term(1);
+  const std::string segment = message.SerializeAsString();
+
+  EXPECT_EQ(get_input_class(Role::controller, from_node, uplink), InputClass::uplink);
+  EXPECT_EQ(get_input_class(Role::controller, from_node, segment), InputClass::regular);
+  EXPECT_EQ(get_input_class(Role::controller, {{Role::controller, 1}, controller}, ""),
+            InputClass::peer);
+  EXPECT_EQ(get_input_class(Role::gateway, from_node, uplink), InputClass::regular);
 }
 
 TEST(TimerGate, FiresOnlyADueTimer) {

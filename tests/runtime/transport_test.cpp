@@ -7,6 +7,7 @@
 #include <latch>
 
 #include "core/errors.hpp"
+#include "deployment/event_order.hpp"
 #include "deployment/time_window.hpp"
 #include "runtime/directories/cluster_directory.hpp"
 #include "runtime/launcher.pb.h"
@@ -83,6 +84,22 @@ TEST_F(TransportTest, PartialBatchDoesNotOvertakeThoseOfTheSenderThread) {
     for (const std::string_view bytes : receiver.receive_batch()) received.emplace_back(bytes);
   }
   EXPECT_THAT(received, testing::UnorderedElementsAreArray(sent));
+}
+
+TEST_F(TransportTest, UplinkWaitsForLaterSessionMessages) {
+  Transport sender = make_transport(satellite);
+  Transport relay = make_transport(gateway);
+  Transport receiver = make_transport(controller);
+  const Envelope envelope{satellite, controller, GatewayId{0}};
+  const std::string uplink_payload(1, uplink_message_tag);
+  Time now{};
+  for (const std::string& payload : {uplink_payload, std::string("segment")}) {
+    transmit_message(sender, relay, envelope, payload, now += 1s);
+    relay.send_message(envelope, take_payloads(relay, now += 1s).at(0), now);
+    relay.flush_output(now += 1s);
+    receive_datagrams(receiver, now);
+  }
+  EXPECT_THAT(take_payloads(receiver, now + 1s), ElementsAre("segment", uplink_payload));
 }
 
 TEST_F(TransportTest, RelayedMessageHasTheConfiguredDelayAndOutlivesItsSender) {

@@ -176,7 +176,7 @@ bool Transport::receive_datagram(std::string_view bytes, Time receive_time) {
                  : authenticator_.open_datagram(bytes, receive_time);
   if (!datagram) return false;
   const std::uint32_t source = to_filter_key(datagram->envelope.source);
-  if (get_arrival_queue(datagram->envelope).size() < max_queued_messages &&
+  if (get_arrival_queue(*datagram).size() < max_queued_messages &&
       queued_counts_by_source_[source] < max_queued_messages_per_source) {
     const Time min_arrival = is_deferrable(datagram->envelope) ? receive_time : Time::min();
     queue_arrival(*datagram, std::max(datagram->arrival, min_arrival), /*is_replayed=*/false);
@@ -186,24 +186,31 @@ bool Transport::receive_datagram(std::string_view bytes, Time receive_time) {
   return !datagram->envelope.is_deferrable;
 }
 
-DelayQueue<ReceivedMessage>& Transport::get_arrival_queue(const Envelope& envelope) {
-  if (is_deferrable(envelope)) return deferrable_arrivals_;
-  return has_input_priority(address_.role, envelope) ? priority_arrivals_ : arrivals_;
+DelayQueue<ReceivedMessage>& Transport::get_arrival_queue(const Datagram& datagram) {
+  if (is_deferrable(datagram.envelope)) return deferrable_arrivals_;
+  const InputClass input_class =
+      get_input_class(address_.role, datagram.envelope, datagram.payload);
+  if (input_class == InputClass::peer) return peer_arrivals_;
+  return input_class == InputClass::uplink ? uplink_arrivals_ : arrivals_;
+}
+
+DelayQueue<ReceivedMessage>& Transport::select_due_queue(Time now) {
+  if (peer_arrivals_.get_next_time() <= now) return peer_arrivals_;
+  DelayQueue<ReceivedMessage>& queue =
+      deferrable_arrivals_.get_next_time() < arrivals_.get_next_time() ? deferrable_arrivals_
+                                                                       : arrivals_;
+  return queue.get_next_time() <= now ? queue : uplink_arrivals_;
 }
 
 void Transport::queue_arrival(const Datagram& datagram, Time arrival, bool is_replayed) {
   ++queued_counts_by_source_[to_filter_key(datagram.envelope.source)];
-  get_arrival_queue(datagram.envelope)
-      .push_item(arrival, {datagram.envelope, std::string(datagram.payload), is_replayed, arrival});
+  get_arrival_queue(datagram).push_item(
+      arrival, {datagram.envelope, std::string(datagram.payload), is_replayed, arrival});
 }
 
 std::optional<ReceivedMessage> Transport::take_message(Time now) {
   while (get_next_arrival() <= now) {
-    ReceivedMessage message =
-        (priority_arrivals_.get_next_time() <= now                          ? priority_arrivals_
-         : deferrable_arrivals_.get_next_time() < arrivals_.get_next_time() ? deferrable_arrivals_
-                                                                            : arrivals_)
-            .pop_item();
+    ReceivedMessage message = select_due_queue(now).pop_item();
     --queued_counts_by_source_[to_filter_key(message.envelope.source)];
     if (message.is_replayed) return message;
     if (impairments_.is_cut_on_arrival(message.envelope)) {

@@ -75,7 +75,8 @@ class Transport {
     return std::min(get_next_urgent_arrival(), deferrable_arrivals_.get_next_time());
   }
   Time get_next_urgent_arrival() const {
-    return std::min(arrivals_.get_next_time(), priority_arrivals_.get_next_time());
+    return std::min({peer_arrivals_.get_next_time(), arrivals_.get_next_time(),
+                     uplink_arrivals_.get_next_time()});
   }
   /// Queues again the captured messages that were delivered during `window`.
   void replay_messages(const wire::TimeWindow& window, Time now);
@@ -91,7 +92,9 @@ class Transport {
   void dispatch_datagram(OutgoingDatagram datagram, Time arrival, Time now);
   /// Returns true if the datagram is authentic and not deferrable.
   bool receive_datagram(std::string_view bytes, Time receive_time);
-  DelayQueue<ReceivedMessage>& get_arrival_queue(const Envelope& envelope);
+  DelayQueue<ReceivedMessage>& get_arrival_queue(const Datagram& datagram);
+  /// Requires that a message has arrived by `now`.
+  DelayQueue<ReceivedMessage>& select_due_queue(Time now);
   void queue_arrival(const Datagram& datagram, Time arrival, bool is_replayed);
   void flush_captures();
 
@@ -109,7 +112,8 @@ class Transport {
   Impairments impairments_;
   DelayQueue<OutgoingDatagram> departures_;
   DelayQueue<ReceivedMessage> arrivals_;
-  DelayQueue<ReceivedMessage> priority_arrivals_;
+  DelayQueue<ReceivedMessage> peer_arrivals_;
+  DelayQueue<ReceivedMessage> uplink_arrivals_;
   DelayQueue<ReceivedMessage> deferrable_arrivals_;
   Time deferred_socket_empty_time_ = Time::min();
   Time missteering_end_ = Time::min();
