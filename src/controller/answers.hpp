@@ -13,6 +13,8 @@ Answer make_ledger_answer(const LedgerEntry& entry, Random& random);
 Answer make_leader_answer(const LedgerEntry& entry, const TokenKey& key, Epoch epoch,
                           Random& random);
 /// Returns a `commit_timeout`. It decides nothing: the terminal sends `sequence` again.
-Answer make_timeout_refusal(UserId user, std::uint32_t sequence, Random& random);
+/// `backoff_factor` lengthens the retry delay, up to `max_overload_retry_delay`.
+Answer make_timeout_refusal(UserId user, std::uint32_t sequence, Random& random,
+                            std::uint32_t backoff_factor = 1);
 
 }  // namespace skylease::controller

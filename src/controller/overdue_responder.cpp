@@ -51,9 +51,8 @@ std::optional<Answer> OverdueResponder::find_answer(const OverdueRequest& reques
   }
   if (request.is_admitted) return std::nullopt;
   ++environment_.counters.timeout_refusals;
-  Answer answer = make_timeout_refusal(request.user, request.sequence, random_);
-  answer.retry_after_ms *= backoff_.add_timeout(environment_.get_time());
-  return answer;
+  return make_timeout_refusal(request.user, request.sequence, random_,
+                              backoff_.add_timeout(environment_.get_time()));
 }
 
 }  // namespace skylease::controller

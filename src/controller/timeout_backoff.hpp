@@ -26,7 +26,7 @@ class TimeoutBackoff {
   /// A burst that a leader can decide ends within two windows.
   static constexpr Duration window = 4s;
   static constexpr std::size_t min_overload_count = 4000;
-  static constexpr std::uint32_t max_factor = 8;
+  static constexpr std::uint32_t max_factor = 6;
 
   Time window_end_ = Time::min();
   std::size_t count_ = 0;  ///< In the current window.

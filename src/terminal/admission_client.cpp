@@ -7,6 +7,7 @@
 #include "core/floor.hpp"
 #include "core/random.hpp"
 #include "core/timing.hpp"
+#include "protocol/answers.hpp"
 
 namespace skylease::terminal {
 namespace {
@@ -281,12 +282,18 @@ bool AdmissionClient::prepare_request(Terminal& terminal) {
 AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
                                                    const TerminalReport& report) {
   AdmissionState& admission = terminal.admission;
+  // After the long retry delay of an overloaded region, only the overdue repeats are sent.
+  const bool follows_overload =
+      admission.has_timed_out && !admission.awaits_answer &&
+      admission.next_transmission > admission.last_transmission + max_request_period +
+                                        max_round_trip + max_timeout_retry_delay;
   if (!std::exchange(admission.replaces_unanswered_request, false) && !admission.awaits_answer)
     admission.first_transmission = clock_.get_time();
   admission.last_transmission = clock_.get_time();
   if (std::exchange(admission.transmitted_sequence, admission.sequence) != admission.sequence)
     admission.has_moved_since_request = false;
-  admission.next_transmission = clock_.get_time() + request_repeat_interval;
+  admission.next_transmission =
+      clock_.get_time() + (follows_overload ? overdue_request_age : request_repeat_interval);
   admission.awaits_answer = true;
 
   const bool is_release = admission.phase == Phase::released;

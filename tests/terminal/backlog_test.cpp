@@ -156,6 +156,21 @@ TEST_F(RoutineBacklogTest, RequestIsRepeatedOnTimeAfterACommitTimeout) {
   EXPECT_GE(requests[0].time, 600ms);
 }
 
+TEST_F(RoutineBacklogTest, RetryAfterAnOverloadIsRepeatedOnlyOnceItIsOverdue) {
+  request_admissions();
+  send_answer({.user = last_user,
+               .sequence = 1,
+               .kind = AnswerKind::refused,
+               .reason = AdmissionReason::commit_timeout,
+               .retry_after_ms = 3000});
+  run_until(4800ms);
+  EXPECT_EQ(requests.size(), 1);
+  run_until(5000ms);
+  EXPECT_EQ(requests.size(), 2);
+  run_until(5250ms);
+  EXPECT_EQ(requests.size(), 3);
+}
+
 TEST_F(RoutineBacklogTest, AcknowledgedUserWithoutALinkClaimsAStandbyInTime) {
   request_admissions();
   rooms.fill(BeamRoom{.fenced_regions = {RegionId{0}}});
