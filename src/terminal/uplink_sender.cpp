@@ -13,6 +13,12 @@ constexpr int delay_smoothing_divisor = 8;
 /// This many timeouts outlast an election. After them the region is probably without a quorum.
 constexpr int max_immediate_repeat_count = 6;
 constexpr int max_unwindowed_repeat_count = 2;
+/// The longest interval between two overdue transmissions while receipts are late.
+constexpr Duration max_overdue_repeat_interval = 700ms;
+// The first overdue transmission is lost, and the second waits as long as any receipt can.
+static_assert(overdue_request_age + 2 * (max_overdue_repeat_interval + epoch_duration) +
+                  max_receipt_timeout <
+              answer_deadline);
 
 }  // namespace
 
@@ -80,6 +86,17 @@ void UplinkSender::postpone_repeat(Terminal& terminal, Duration request_backlog)
                              admission.first_transmission + overdue_request_age);
   if (admission.awaits_answer && time > admission.next_transmission)
     schedule_repeat(terminal, time);
+}
+
+/// While receipts take longer than a request's period, the previous transmission is still in the
+/// leader's input queue. Repeats at the regular rate would keep that queue from ever draining.
+Time UplinkSender::choose_repeat_time(const AdmissionState& admission) const {
+  if (mean_receipt_delay_ <= max_request_period) return admission.next_transmission;
+  const Time now = clock_.get_time();
+  const Time overdue_time = admission.first_transmission + overdue_request_age;
+  const Time latest_time = now < overdue_time ? overdue_time : now + max_overdue_repeat_interval;
+  return std::max(admission.next_transmission,
+                  std::min(now + 2 * mean_receipt_delay_, latest_time));
 }
 
 UplinkSender::RegionQueues& UplinkSender::get_queues(RegionId region) {
@@ -229,7 +246,7 @@ void UplinkSender::append_terminal(Terminal& terminal) {
   std::optional<AdmissionRequest> request;
   if (is_request) {
     request = admissions_.transmit_request(terminal, report);
-    schedule_repeat(terminal, terminal.admission.next_transmission);
+    schedule_repeat(terminal, choose_repeat_time(terminal.admission));
   }
   ++(is_request ? request_count_ : report_count_);
 

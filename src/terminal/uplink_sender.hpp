@@ -112,6 +112,7 @@ class UplinkSender {
   static RowClass classify_row(const Terminal& terminal, bool is_request);
   void enqueue_terminal(Terminal& terminal, RowClass row_class, Priority priority);
   void postpone_repeat(Terminal& terminal, Duration request_backlog);
+  Time choose_repeat_time(const AdmissionState& admission) const;
   void enqueue_repeats();
   bool flush_queues(std::initializer_list<RowClass> row_classes);
   void send_slice();

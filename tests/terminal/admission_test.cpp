@@ -56,6 +56,18 @@ TEST_F(Admission, ABacklogOfRequestsPostponesRepeatsUntilTheyAreOverdue) {
   EXPECT_THAT(get_request_times(), ElementsAre(0ms, 250ms, 1250ms, 1750ms, 2000ms));
 }
 
+TEST_F(Admission, LateReceiptsLengthenTheRepeatIntervalUntilTheyArePunctualAgain) {
+  const auto get_last_interval = [&] {
+    return requests.back().time - requests[requests.size() - 2].time;
+  };
+  receipt_delay = 1s;
+  run_until(6s);
+  EXPECT_EQ(get_last_interval(), 700ms);
+  receipt_delay = 0s;
+  run_until(16s);
+  EXPECT_EQ(get_last_interval(), 250ms);
+}
+
 TEST_F(Admission, ANewLeaderGetsPostponedRequestsAtOnce) {
   request_backlog = 1s;
   run_until(700ms);

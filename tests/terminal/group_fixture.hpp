@@ -4,6 +4,7 @@
 
 #include <array>
 #include <limits>
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -122,6 +123,7 @@ class GroupFixture : public testing::Test {
       for (const SentMessage& sent : std::exchange(context.messages, {})) {
         collect_rows(decode_message(sent));
       }
+      deliver_due_receipts();
     } while (context.now < end);
   }
 
@@ -192,6 +194,7 @@ class GroupFixture : public testing::Test {
   bool returns_receipts = true;
   std::array<bool, node_count> reaches_leader{true, true, true, true};
   Term receipt_term = 1;
+  Duration receipt_delay{};
   Duration leader_backlog{};
   Duration request_backlog{};
   std::vector<Transmission<TerminalReport>> reports;
@@ -228,11 +231,21 @@ class GroupFixture : public testing::Test {
     if (decoded.message.has_claim_request()) answer_claims(decoded);
     if (decoded.message.has_map_segment()) map_replies.push_back(decoded.message.map_segment());
     if (decoded.batch_id != 0 && returns_receipts && reaches_leader[to_index(decoded.node)]) {
-      deliver_message(make_downlink(
-          decoded.node,
-          {{decoded.batch_id}, {}, receipt_term, region, leader_backlog, request_backlog}));
+      receipts_.emplace(
+          context.now + receipt_delay,
+          make_downlink(
+              decoded.node,
+              {{decoded.batch_id}, {}, receipt_term, region, leader_backlog, request_backlog}));
+      deliver_due_receipts();
     }
   }
+
+  void deliver_due_receipts() {
+    while (!receipts_.empty() && receipts_.begin()->first <= context.now)
+      deliver_message(receipts_.extract(receipts_.begin()).mapped());
+  }
+
+  std::multimap<Time, SentMessage> receipts_;
 };
 
 }  // namespace skylease::terminal
