@@ -14,6 +14,11 @@ namespace {
 constexpr int arrival_smoothing_divisor = 8;
 /// Most users of a node are idle, and their turns cost this much less than claims.
 constexpr int turns_per_claim = 8;
+/// Once reviews are this late, the recoveries after an interruption no longer wait for them.
+constexpr Duration max_recovery_review_delay = 100ms;
+static_assert(fits_deadline(max_drop_detection_time + max_recovery_review_delay +
+                                recovery_sweep_duration + share_claim_timeout,
+                            restore_deadline));
 
 bool is_overdue(const NodeState& node) { return node.is_serving() && node.map_overdue; }
 
@@ -216,13 +221,25 @@ void MapReceiver::interrupt_service(NodeState& node, LinkEndReason reason) {
 }
 
 void MapReceiver::start_recoveries(NodeState& node) {
-  node.interruption_time = clock_.get_time();
+  node.interruption_time = last_interruption_time_ = clock_.get_time();
   node.has_caused_recoveries = true;
   next_recovery_ = std::max(next_recovery_, clock_.get_time());
   for (const UserId user : node.users) {
     reviews_.schedule_review(user, next_recovery_);
     next_recovery_ += recovery_interval;
     if (next_recovery_ > clock_.get_time() + max_recovery_delay) next_recovery_ = clock_.get_time();
+  }
+}
+
+void MapReceiver::recover_unreviewed_users() {
+  const Time now = clock_.get_time();
+  const Time start_time = std::max(unreviewed_sweep_time_, now - restore_deadline);
+  if (last_interruption_time_ <= start_time || reviews_.get_delay(now) < max_recovery_review_delay)
+    return;
+  unreviewed_sweep_time_ = now;
+  for (const auto& [node_id, session] : active_sessions_) {
+    const NodeState& node = nodes_.get_node(node_id);
+    if (node.interruption_time > start_time) recoveries_.add_unreviewed_users(node);
   }
 }
 
@@ -515,6 +532,7 @@ void MapReceiver::handle_timer() {
   if (clock_.get_time() >= std::max(next_deadline_, detection_start_)) check_sessions();
   if (clock_.get_input_time() >= next_acknowledgement_) send_due_acknowledgements();
   review_alerted_nodes();
+  recover_unreviewed_users();
   recoveries_.start_recoveries();
 }
 

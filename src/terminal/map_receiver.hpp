@@ -93,6 +93,7 @@ class MapReceiver {
   OverdueNodes count_overdue_nodes() const;
   bool keeps_links(const NodeState& node) const;
   void start_recoveries(NodeState& node);
+  void recover_unreviewed_users();
   void handle_silence(Session& session);
   void handle_overdue_gateway(Session& session);
   void end_silence(Session& session);
@@ -139,6 +140,8 @@ class MapReceiver {
   Time next_acknowledgement_ = infinite_time;
   std::vector<AccessNodeId> alerted_nodes_;  ///< Their alerts changed since the last timer call.
   Time next_recovery_ = initial_time;
+  Time last_interruption_time_ = initial_time;  ///< Of any node.
+  Time unreviewed_sweep_time_ = initial_time;
   Epoch restart_epoch_ = initial_epoch;
   std::uint64_t late_map_count_ = 0;
   TokenBucket repeat_requests_{congestion_.get_limits().map_repeat_requests};

@@ -15,6 +15,14 @@ void RecoveryQueue::add_users(NodeState& node) {
                              [&](Terminal& terminal) { try_recovery(terminal); });
 }
 
+void RecoveryQueue::add_unreviewed_users(const NodeState& node) {
+  terminals_.visit_terminals(node.users, [&](const Terminal& terminal) {
+    if (std::max(terminal.last_review, terminal.recovery_time) < node.interruption_time &&
+        terminal.is_active())
+      defer_recovery(terminal.user, Deferral::definite);
+  });
+}
+
 void RecoveryQueue::recover_grants_of_silence(AccessNodeId node_id) {
   const NodeState& node = nodes_.get_node(node_id);
   terminals_.visit_terminals(node.users_with_units, [&](Terminal& terminal) {
@@ -189,6 +197,15 @@ bool RecoveryQueue::is_unrecovered(const Terminal& terminal, const Link& link) c
 void RecoveryQueue::handle_link_end(Terminal& terminal, const Link& link, LinkEndReason reason) {
   // Nodes that fell silent together also time out together.
   const NodeState& node = nodes_.get_node(link.node);
+  // Behind a backlog, a recovery can precede the review that ends the link of the failed node.
+  if (!node.is_serving() && reason == node.end_reason &&
+      node.interruption_time >= node.failure_time && link.start < node.interruption_time &&
+      node.interruption_time < terminal.recovery_time) {
+    add_lost_node(terminal, link.node);
+    terminal.mark_changed(Priority::urgent);
+    ++lost_link_count_;
+    return;
+  }
   const bool ends_silence = reason == LinkEndReason::map_timeout &&
                             node.silence_time > std::max(node.return_time, link.start);
   if (is_unrecovered(terminal, link) || ends_silence)

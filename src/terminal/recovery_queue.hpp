@@ -42,6 +42,9 @@ class RecoveryQueue {
   /// Recovers the users that keep their links to the silent `node`. Those with units on it do not
   /// wait for the cursor.
   void add_users(NodeState& node);
+  /// Recovers the users that no review has reached since the interruption of `node`. Turns serve
+  /// the idle ones without a review.
+  void add_unreviewed_users(const NodeState& node);
   /// Recovers the users that got units from `node_id` during its present silence, and have started
   /// no recovery since. A node without a gateway still grants claims, which ends their recoveries.
   void recover_grants_of_silence(AccessNodeId node_id);

@@ -37,7 +37,7 @@ class RecoveryQueueTest : public GroupFixture {
   }
 
   /// Sends the maps of `epoch` with a turn for each user of the requests since the last call.
-  void send_turns(Epoch epoch, Duration delay = {}) {
+  void send_turns(Epoch epoch, Duration delay = {}, std::optional<int> failed_node_index = {}) {
     run_until(get_map_time(epoch) + delay);
     std::array<MapContent, node_count> maps;
     std::array<std::uint32_t, node_count> unit_counts{};
@@ -47,8 +47,10 @@ class RecoveryQueueTest : public GroupFixture {
       row.set_first_unit(unit_counts[to_index(request.node)]);
       unit_counts[to_index(request.node)] += request.row.user_deltas_size();
     }
-    for (const int node_index : all_nodes)
-      deliver_message(sessions[node_index].make_map(epoch, maps[node_index]));
+    for (const int node_index : all_nodes) {
+      if (node_index != failed_node_index)
+        deliver_message(sessions[node_index].make_map(epoch, maps[node_index]));
+    }
   }
 
   std::set<UserId> list_users_with_turns() const {
@@ -87,6 +89,27 @@ TEST_F(RecoveryQueueTest, TurnsReplaceTheClaimsOfMostIdleUsers) {
                 group.get_terminal(UserId{index}).recovery_epoch);
   }
   EXPECT_LT(count_recovering_users(), idle_user_count / 4);
+}
+
+TEST_F(RecoveryQueueTest, TurnsServeTheUsersOfOneFailedNodeAheadOfLateReviews) {
+  // The users of node 0 get a second standby on node 1.
+  MapContent map;
+  for (std::uint32_t index = 0; index < idle_user_count; index += node_count)
+    map.grants.emplace_back().user = UserId{index};
+  send_map(1, 3, map);
+  renew_links({0, 2, 3}, 3, 3);
+  renew_links(all_nodes, 4, 5);
+
+  group.set_review_observer([&](const Terminal& /*terminal*/) { context.now += 200us; });
+  for (Epoch epoch = 6; epoch <= 20; ++epoch) send_turns(epoch, 0ms, 0);
+  const std::set<UserId> served_users = list_users_with_turns();
+  EXPECT_GT(served_users.size(), map.grants.size() / 2);
+
+  // The review that ends the link starts no second recovery.
+  group.set_review_observer({});
+  for (Epoch epoch = 21; epoch <= 30; ++epoch) send_turns(epoch, 0ms, 0);
+  EXPECT_EQ(context.links.size(), map.grants.size());
+  for (const UserId id : served_users) ASSERT_FALSE(group.get_terminal(id).recovery_epoch);
 }
 
 TEST_F(RecoveryQueueTest, UsersWithoutATurnClaimOnTheBeamsWithRoom) {
