@@ -3,13 +3,24 @@
 #include <algorithm>
 #include <bit>
 #include <boost/container_hash/hash.hpp>
-#include <span>
+#include <limits>
 
+#include "core/random.hpp"
 #include "core/timing.hpp"
 #include "radio/link_budget.hpp"
 #include "terminal/assessment.hpp"
 
 namespace skylease::terminal {
+namespace {
+
+constexpr std::size_t max_unsampled_node_count = 64;
+constexpr std::size_t sampled_beam_count = 12;
+
+}  // namespace
+
+bool has_spare_units(const BeamOption& option) {
+  return option.free_units >= units_per_beam / 4 && !option.is_draining;
+}
 
 void BeamSurvey::select_node(const Terminal& terminal, AccessNodeId node_id) {
   const NodeState& node = nodes_.get_node(node_id);
@@ -38,11 +49,26 @@ void BeamSurvey::select_linked_beams(const Terminal& terminal) {
 }
 
 bool BeamSurvey::select_visible_beams(const Terminal& terminal) {
+  std::vector<AccessNodeId> nodes = radio_.find_candidate_nodes(terminal.user);
+  if (sample_seed_ && nodes.size() > max_unsampled_node_count) {
+    const auto first_index = static_cast<std::ptrdiff_t>(mix_bits(*sample_seed_) % nodes.size());
+    std::ranges::rotate(nodes, nodes.begin() + first_index);
+    if (!select_beams(terminal, nodes, sampled_beam_count)) return false;
+    if (std::ranges::any_of(list_options(terminal, recovery_claim_epochs), has_spare_units))
+      return true;
+  }
+  return select_beams(terminal, nodes, std::numeric_limits<std::size_t>::max());
+}
+
+bool BeamSurvey::select_beams(const Terminal& terminal, std::span<const AccessNodeId> nodes,
+                              std::size_t min_beam_count) {
   beams_.clear();
   silent_nodes_.clear();
   if (clock_.get_time() + room_query_interval < resume_time_) return false;
-  for (const AccessNodeId node : radio_.find_candidate_nodes(terminal.user))
+  for (const AccessNodeId node : nodes) {
+    if (beams_.size() >= min_beam_count) break;
     select_node(terminal, node);
+  }
   bool is_complete = clock_.get_time() >= resume_time_;
   for (const BeamOption& beam : beams_) {
     is_complete &= !rooms_.refresh_room(beam.node, beam.beam, terminal.admission.region);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "terminal/floor_search.hpp"
@@ -10,12 +12,22 @@
 
 namespace skylease::terminal {
 
+/// True if a quarter of the beam is free, and stays available.
+bool has_spare_units(const BeamOption& option);
+
 /// Lists the beams on which one terminal at a time could claim units.
 class BeamSurvey {
  public:
+  /// With `sample_seed`, a survey under a dense sky covers all beams only if a sample has no spare
+  /// units. The terminals of a host share that sample, and so its queries.
   BeamSurvey(const Network& network, const HostClock& clock, Radio& radio, const NodeTable& nodes,
-             RoomCache& rooms)
-      : network_(network), clock_(clock), radio_(radio), nodes_(nodes), rooms_(rooms) {}
+             RoomCache& rooms, std::optional<std::uint64_t> sample_seed = std::nullopt)
+      : network_(network),
+        clock_(clock),
+        radio_(radio),
+        nodes_(nodes),
+        rooms_(rooms),
+        sample_seed_(sample_seed) {}
 
   /// Selects the beams of the terminal's held links. It sends no query.
   void select_linked_beams(const Terminal& terminal);
@@ -40,6 +52,9 @@ class BeamSurvey {
   bool awaits_maps() const { return options_.empty() && silent_nodes_.size() > beams_.size(); }
 
  private:
+  /// Selects the beams of the first `nodes` that together have `min_beam_count`.
+  bool select_beams(const Terminal& terminal, std::span<const AccessNodeId> nodes,
+                    std::size_t min_beam_count);
   void select_node(const Terminal& terminal, AccessNodeId node);
   void add_beams(const Terminal& terminal, AccessNodeId node);
 
@@ -48,6 +63,7 @@ class BeamSurvey {
   Radio& radio_;
   const NodeTable& nodes_;
   RoomCache& rooms_;
+  std::optional<std::uint64_t> sample_seed_;
   Time resume_time_ = initial_time;
   std::vector<BeamOption> beams_;  ///< With the CQI of the next epoch.
   /// Selected nodes whose map is overdue. They offer no option, so their beams are not computed.

@@ -9,8 +9,6 @@
 namespace skylease::terminal {
 namespace {
 
-constexpr int min_spare_units = units_per_beam / 4;
-
 bool has_admitted_minimum(const Terminal& terminal) {
   return terminal.is_admitted() && terminal.admission.terms.min_rate_bps > 0;
 }
@@ -107,14 +105,11 @@ bool ShareKeeper::try_claim_unlinked_unit(Terminal& terminal) {
   }
   terminal.was_denied_turn = false;
   const std::vector<BeamOption>& options = survey_.list_options(terminal, recovery_claim_epochs);
-  const auto has_room = [](const BeamOption& option) {
-    return option.free_units >= min_spare_units && !option.is_draining;
-  };
   const auto best = std::ranges::max_element(options, {}, [&](const BeamOption& option) {
-    return std::pair(has_room(option),
+    return std::pair(has_spare_units(option),
                      mix_bits(to_index(terminal.user) * 65'537 + to_index(option.node)));
   });
-  if (best == options.end() || !has_room(*best)) return false;
+  if (best == options.end() || !has_spare_units(*best)) return false;
   terminal.claimed_demand_bps = 0;
   claims_.send_claim(
       terminal, best->node,

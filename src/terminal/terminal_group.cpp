@@ -84,7 +84,7 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
                            options.tunables.load_limits.uplink_probes)),
       rooms_(clock_),
       floor_survey_(network, clock_, floor_radio_, nodes_, rooms_),
-      share_survey_(network, clock_, radio, nodes_, rooms_),
+      share_survey_(network, clock_, radio, nodes_, rooms_, sender_.get_host_index()),
       claims_(clock_, terminals_, nodes_, reviews_, congestion_, sender_, rooms_),
       floor_claimer_(clock_, floor_radio_, nodes_, admissions_, claims_),
       floor_searcher_(clock_, floor_radio_, terminals_, rooms_, floor_survey_, claims_,
