@@ -95,3 +95,40 @@ Regions that share a tile by ranges of users would scale, but change how termina
 `hot-region` failed both of two fresh seeds, 30101 and 30103, with 93,653 and 58,006 `slow_restore`, 38,720 and 12,894 `unadopted_claim`, and 12 and 0 `displaced_minimum`. That is worse than the runs above, and was not bisected.
 The examples of the first two kinds follow the loss of the leader with five satellites; those of `slow_restore` are idle users, whom only a plan restores. Successors read their leases 1.1 to 1.4 s after their votes began, which leaves under 0.6 s for the plans.
 Terminal hosts used 5.8 to 6.4 cores. The read-back is the next thing to shorten, for example by followers that already hold the leases.
+
+## A third round: the loss of the leader with five satellites
+
+The guess above, that idle users wait for a plan, was wrong. The two counters have separate causes.
+
+### `unadopted_claim`: the leader's input queue
+
+A simulation of the fault alone (the crowd at 13 s, the fault at 22 s, charged work) had 2,903 of them. The new leader's input delay grew to 1 s and more, because a million users' reports
+and repeated requests shared one queue with the lease reports. Each window of a report took one such delay, so a node with 70,000 leases needed 3.4 s, and its claims came after it.
+
+| Change, each with those above; controllers, hosts and satellites have 60, 45 and 50% of a core | `unadopted_claim`, one run each |
+|---|---|
+| None | 12,171 |
+| Standbys without terms are listed as differences of user identifiers, in under a fourth of the segments | 1,018 |
+| A controller handles all other messages of access nodes before uplinks | 1 |
+
+The victims of the kills differ between runs. Followers that hold the leases were not built: that would replicate every plan, to save what the first change saves.
+
+With the whole timeline and controllers at 60%, the crowd collapsed the leader before that fault: 500,000 requests, each repeated every 300 ms, raised its input delay to 10 s, and no receipt came in time to postpone them.
+Hosts now repeat at twice the measured delay of receipts. Together with the order of input, the delay stayed under 4.9 s, and the slowest answer took 7.7 instead of 14.8 s.
+**That leader still decides almost none of the crowd**: 202,000 `unanswered_request` against 156,000, now for 20 s of only `commit_timeout`.
+
+### `slow_restore`: the hosts' reviews
+
+The simulator had none, because it charges a recovery's review 1 to 9 µs, and that review really takes 5 to 60 µs under 120 satellites. A real run on 16 contended cores had 113,646, with the changes above.
+One host's 6,500 lost links ended over 4 s, because only a terminal's review finds its lost link, and a host that is behind its input reviews for 2 ms in 22. That host made no group request:
+the five kills were 100 ms apart in all, so they did not count as one silence.
+
+- Once reviews are 100 ms late, the recovery cursor takes over the users that no review has reached. Idle ones then get turns, and the later review starts no second recovery.
+- A best-effort survey covers 12 beams, which differ between hosts, and all only if none of those has spare units. Before, each queried 120 satellites.
+
+With two simulated hosts at 8 and 20% of a core, `slow_restore` fell from 7,450 to 348. That does not isolate these changes: the radio became faster meanwhile, and the kills took 111,000 links instead of 302,000.
+
+### Late maps and storms
+
+In one starved simulation, three satellites with about 100,000 links each stalled for one placement of over 240 ms, and hosts dropped 140,000 links. That ended by itself within a second.
+The ships above, with a tenth of their satellites at 0.3% of a core, had 328 such drops. No simulation showed a storm of restores that sustained itself, so the 34 million restores of the 400-core run remain unexplained.

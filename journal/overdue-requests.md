@@ -56,7 +56,7 @@ marks a request as *overdue* after 1.75 s, and any replica answers it without a 
 acknowledgement from the ledger, and any other request or change gets `commit_timeout`, unless the leader has a committed answer that it may send.
 So does a new user that finds no room for 1 s among the 250,000 requests that a leader can hold.
 
-`commit_timeout` is a refusal with a retry delay of 0.5 to 2 s that decides nothing, and ends no admission. A replica that keeps sending 1,000 per second lengthens the delay, up to eightfold. The terminal sends the same
+`commit_timeout` is a refusal with a retry delay of 0.5 to 2 s that decides nothing, and ends no admission. A replica that keeps sending 1,000 per second lengthens the delay, [up to 3.6 s](bugs/retry-delay-outlasts-the-leak-deadline.md). The terminal sends the same
 sequence number to the same region until it has a committed answer or releases. It accepts that answer whenever it
 arrives, so every committed admission is acknowledged and no reservation stays unused. After a restart that can have lost an
 acknowledgement, the timeout is no refusal and adds no delay.
