@@ -131,6 +131,8 @@ void add_unobserved_periods(const Segments& segments, Window& window) {
       next != segments.end() ? next->number : list_segment_numbers(root).back() + 1;
   // Without an incomplete segment after it, `previous` ended with `down`.
   Time stop_time = previous ? previous->summary.end : Time::zero();
+  // Another directory can have served until this one's first segment.
+  if (!previous && end_number == 1) stop_time = window.end;
   for (std::uint64_t number = previous ? previous->get_following_number() : 1;
        number < end_number && stop_time < window.end; ++number) {
     stop_time = find_recording_end(get_segment_directory(root, number), stop_time);

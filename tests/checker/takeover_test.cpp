@@ -87,6 +87,7 @@ class TakeoverExcuseTest : public PlantedHistoryTest {
   ViolationLog check_user(const RecordedRun& run) {
     RunContext context = run.make_context();
     context.tenures[TerminalHostId{0}] = tenures;
+    context.unrecorded_hosts = unrecorded_hosts;
     const std::vector admission_rows(admissions.begin(), admissions.end());
     const std::vector grant_rows(grants.begin(), grants.end());
     const std::array records{
@@ -123,6 +124,7 @@ class TakeoverExcuseTest : public PlantedHistoryTest {
       {.times = {0s, infinite_time}},
       {.assignment = 11, .times = {10s, infinite_time}, .is_takeover = true}};
   std::vector<AdmissionRecord> predecessor_rows;
+  std::vector<std::uint32_t> unrecorded_hosts;
 };
 
 TEST_F(TakeoverExcuseTest, SuccessorInheritsOnlyTheGrantsOfARequest) {
@@ -149,6 +151,19 @@ TEST_F(TakeoverExcuseTest, RankFallsOnlyWithAMoveAtTheTakeover) {
   add_event(0, 10'200ms, AdmissionEvent::admitted);
   admissions.back().admission_epoch = 70;
   EXPECT_EQ(count_lost_admissions(100), 0);
+  EXPECT_EQ(count_lost_admissions(200), 1);
+}
+
+TEST_F(TakeoverExcuseTest, RankCanFallInAnEpochWhoseInstanceHasNoHistory) {
+  scenario.populations[0].external = true;
+  admit_user(0, min_rate_bps);
+  admissions.back().admission_epoch = 9;
+  add_event(0, 10'200ms, AdmissionEvent::admitted);
+  admissions.back().admission_epoch = 70;
+  unrecorded_hosts = {0};
+  tenures[0].duty = {0s, 5s};
+  EXPECT_EQ(count_lost_admissions(200), 0);
+  tenures[0].duty = {0s, 8s};
   EXPECT_EQ(count_lost_admissions(200), 1);
 }
 

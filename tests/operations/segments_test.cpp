@@ -205,6 +205,15 @@ TEST(SegmentsTest, TerminalsOfACrashedMachineHoldFloorsOnlyUntilSoonAfterItsLast
   EXPECT_THAT(windows.at(1).unobserved_periods, ElementsAre(FieldsAre(10s, 42'240ms)));
 }
 
+TEST(SegmentsTest, TerminalsOfAReplacedMachineCanHoldFloorsUntilItsFirstSegment) {
+  Machine replaced(terminal_host);
+  Machine running({Role::terminal_host, 1});
+  replaced.record_segment(60s, 100s);
+  running.record_segment(0s, 100s);
+  const auto windows = history::list_windows(std::vector{replaced.get_root(), running.get_root()});
+  EXPECT_THAT(windows.at(0).unobserved_periods, testing::Contains(FieldsAre(0s, 62s)));
+}
+
 TEST(SegmentsTest, MissingFileOfATerminalHostInOneSegmentIsAnError) {
   Machine machine(terminal_host);
   for (const Time start : {0s, 10s, 20s}) machine.record_segment(start, start + 10s);

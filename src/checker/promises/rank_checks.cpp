@@ -69,11 +69,19 @@ bool is_move_before_takeover(const UserTimeline& user, Epoch admission_epoch) {
       });
 }
 
+bool is_position_unrecorded(const UserTimeline& user, Epoch epoch) {
+  const TerminalHostId host = user.context.network.get_terminal_host(user.id);
+  return std::ranges::binary_search(user.context.unrecorded_hosts, to_index(host)) &&
+         !get_duty_times(user.context.get_tenures(host)).contains(get_epoch_start(epoch));
+}
+
 bool is_epoch_of_move(const UserTimeline& user, const AdmissionRecord& row) {
   const Epoch admission_epoch = row.admission_epoch;
   if (admission_epoch > get_epoch(row.time) + review_epochs) return false;  // No move is known yet.
-  // The positions outside a window are unknown, so such a rank is not judged.
+  // The positions outside a window are unknown, so such a rank is not judged. So are those of a
+  // time in which the serving instance has no history.
   if (!user.context.epochs.contains(admission_epoch)) return true;
+  if (is_position_unrecorded(user, admission_epoch)) return true;
   if (is_move_before_takeover(user, admission_epoch)) return true;
   const EpochSet reviewable = user.enforced & user.connected;
   return std::ranges::any_of(list_move_epochs(user), [&](Epoch move_epoch) {
