@@ -66,6 +66,9 @@ The port is at the centre of a tile. With an earlier version and a port off the 
 Through the API, with the cluster and the client on two cores, 50,000 bookings took 259 s. A position's quote then took 32 ms at the median and 60 ms at p99, which misses the target; beside 20,000 bookings the p99 was 39 ms.
 A voyage's booking took 114 ms at p99, and its quote 271 ms.
 
+That 60 ms did not recur on a less loaded machine: side by side, in one run each of an hour's scenario, c8d99eb3 had 23 ms at the median and 38 ms at p99, and the program with the background search of bookings 24 ms and 42 ms.
+Prefetching the itineraries lowered the forecast's median from 12.5 to 13.2 ms to 10.3 to 11.2 ms, and its p99 from 27.6 to 28.8 ms to 25.5 to 27.5 ms, in three alternating runs.
+
 A position's quote first took 240 ms at p99. Computing the booked share once per quote made that 84 ms, and keeping a survey's links for the placements 33 ms.
 
 **Bug.** A booking is tested on a copy of a tile's account. Beside a full area, the copy's load outdated the area's scan, and no new scan included that load, so the request was never decided.
