@@ -22,6 +22,7 @@ Nearly all displacements had one form: the leases of a node had a gap of 1 to 3 
 | Each step of a calibrating clock made a restarted gateway wait another 1.25 s, for up to 4 s in all | Leases name epochs, so only a step back by over 1 s discards them. The wait counts from the start of the process |
 | Rates that left quarantine went to links in table order, so some never got their turn | They go in the order of the turns |
 | A node rejected a probed gateway that was full of lower priorities | It accepts it |
+| A gateway planned all unsent rates anew in each epoch. After a zone's failure, early requests took the standby capacity of nodes that had skipped a renewal. This displaced minimums in `zanthe-backhaul` | Planned floors and standby capacity stay, as if they had been sent |
 
 Room is scarce for a node if one of its gateways is half full of floors, or leases less standby capacity than requested.
 

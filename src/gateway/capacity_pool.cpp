@@ -102,8 +102,14 @@ void CapacityPool::advance_epoch(Epoch epoch) {
   for (auto& [key, lessee] : lessees_) {
     if (lessee.request_epoch + demand_lifetime_epochs < epoch) lessee.demand = {};
     shift_rates(lessee.sent_bps, epoch_count);
-    lessee.planned_bps = lessee.sent_bps;
-    std::ranges::transform(planned_sums_bps_, lessee.sent_bps, planned_sums_bps_.begin(),
+    shift_rates(lessee.planned_bps, epoch_count);
+    // A node that skips a renewal must still find its standby capacity when a gateway fails.
+    const std::int64_t kept_bps = get_standby_target(lessee);
+    std::ranges::transform(lessee.planned_bps, lessee.sent_bps, lessee.planned_bps.begin(),
+                           [&](std::int64_t planned_bps, std::int64_t sent_bps) {
+                             return std::max(std::min(planned_bps, kept_bps), sent_bps);
+                           });
+    std::ranges::transform(planned_sums_bps_, lessee.planned_bps, planned_sums_bps_.begin(),
                            std::plus{});
   }
   allocate_floors();

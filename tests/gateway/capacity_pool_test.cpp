@@ -102,6 +102,15 @@ TEST_F(CapacityPoolTest, OnlyFirstUnitsTakeTheRatesOfEarlierMinimums) {
             (std::vector<std::int64_t>{1000, capacity_bps - 1000}));
 }
 
+TEST_F(CapacityPoolTest, SkippedRenewalKeepsItsStandbyCapacity) {
+  const CapacityDemand standby_demand{.standby_bps = capacity_bps / 10};
+  run_epochs({{}, greedy_demand, standby_demand});
+  run_epochs({{}, greedy_demand}, 1);
+  run_epochs({{.standby_bps = capacity_bps / 2}, greedy_demand}, 2);
+  for (Epoch count = 0; count < gateway_lease_epochs; ++count, ++epoch_)
+    ASSERT_EQ(send_request(2, standby_demand), standby_demand.standby_bps);
+}
+
 TEST_F(CapacityPoolTest, SmallClockStepsInterruptNoLease) {
   const CapacityDemand demand{.minimum_bps = capacity_bps};
   run_epochs({{}, demand});
