@@ -45,3 +45,5 @@ The 33 failing scenarios were replayed with their own seed and five others, beca
 | Floor leases of 13 epochs | A restart and a preemption between nodes would take 0.3 s longer, too near the 2 s limit |
 | An unleased reserve in place of partial standby capacity | Best effort could not use it meanwhile |
 | Held floors precede requested ones at the gateway | It needs a further field in each request. The node's own restraint covers a failover, but not a node that never used the failed gateway |
+
+Moving floors to the gateways with unused leases first, together with the restraint on second floors at every node, was built and removed: 17 of 188 replays failed with it, and 16 without.
