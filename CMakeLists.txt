@@ -6,6 +6,10 @@ set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 
+# Makes a clean build three times faster and the rebuild after an edit slower. The presets for
+# building everything turn it on. See journal/build-time.md.
+option(SKYLEASE_UNITY "Compile groups of sources as one translation unit" OFF)
+
 find_package(Boost 1.81 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(GTest REQUIRED)
@@ -25,4 +29,7 @@ foreach(module_list IN LISTS module_lists)
   add_subdirectory(${module_directory})
 endforeach()
 
+if(SKYLEASE_UNITY)
+  include(cmake/unity.cmake)
+endif()
 include(cmake/install.cmake)

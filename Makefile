@@ -29,7 +29,8 @@ packages:
 
 configure:
 	$(INSTALL_PACKAGES) build
-	@test -f $(BUILD_DIRECTORY)/build.ninja || cmake --preset $(PRESET)
+	@test $(BUILD_DIRECTORY)/preset.stamp -nt CMakePresets.json || \
+		{ cmake --preset $(PRESET) && touch $(BUILD_DIRECTORY)/preset.stamp; }
 
 build-tests: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
@@ -49,8 +50,9 @@ test-sanitizers:
 	$(MAKE) build-tests PRESET=tsan
 	scripts/test-sanitizer tsan $(JOBS)
 
+# The first step fills the compiler cache, and shows that each source also compiles alone.
 mutation-check:
-	$(INSTALL_PACKAGES) build python
+	$(MAKE) build-tests PRESET=develop
 	$(PYTHON) tests/mutation/mutation_check.py --jobs $(JOBS)
 
 fuzz:
@@ -64,7 +66,7 @@ package: build
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B $(BUILD_DIRECTORY)
 
 bench: build
-	$(INSTALL_PACKAGES) bench python
+	$(INSTALL_PACKAGES) bench
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target benchmarks/all admission_bound_test
 	$(PYTHON) benchmarks/run_benchmarks.py $(PARTS) --build $(BUILD_DIRECTORY) \
 		--output "$(BENCH_OUTPUT)" $(if $(QUICK),--quick) $(if $(SEEDS),--seeds $(SEEDS))
@@ -73,9 +75,9 @@ lint: configure
 	$(INSTALL_PACKAGES) format lint
 	clang-format-16 --dry-run --Werror $(CPP_FILES)
 	cmake --build $(BUILD_DIRECTORY) --target generated_sources
-	run-clang-tidy-16 -quiet -j $(JOBS) -p $(BUILD_DIRECTORY) '\.cpp$$'
+	$(PYTHON) scripts/run_clang_tidy.py --jobs $(JOBS) $(BUILD_DIRECTORY)
 	$(PYTHON) -m flake8
-	$(PYTHON) -m mypy --strict --cache-dir build/mypy clients/python
+	$(PYTHON) -m mypy --strict --cache-dir build/mypy clients/python scripts
 	tsc --project web
 	NODE_PATH=/usr/share/nodejs eslint --format unix web
 

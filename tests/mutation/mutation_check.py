@@ -52,10 +52,10 @@ class Tree:
         self.job_count = job_count
         ignored = shutil.ignore_patterns(".git", "build", "output")
         shutil.copytree(REPOSITORY, root, ignore=ignored, dirs_exist_ok=True)
-        self.run_cmake("--preset", "release")
+        self.run_cmake("--preset", "develop")
 
     def run_cmake(self, *arguments):
-        # With these settings ccache reuses the objects of `make build-tests`.
+        # With these settings ccache reuses the objects of `make build-tests PRESET=develop`.
         environment = os.environ | {"CCACHE_BASEDIR": str(self.root), "CCACHE_NOHASHDIR": "1"}
         result = subprocess.run(
             ["cmake", *arguments], cwd=self.root, env=environment, capture_output=True, text=True
@@ -66,8 +66,8 @@ class Tree:
     def run_tests(self, mutation):
         """Returns whether the tests of `mutation` pass."""
         target = f"{mutation.test_directory}_test"
-        self.run_cmake("--build", "build/release", f"-j{self.job_count}", "--target", target)
-        program = self.root / "build/release/tests" / mutation.test_directory / target
+        self.run_cmake("--build", "build/develop", f"-j{self.job_count}", "--target", target)
+        program = self.root / "build/develop/tests" / mutation.test_directory / target
         result = subprocess.run(
             [program, f"--gtest_filter={mutation.test_filter}"],
             capture_output=True,
