@@ -153,4 +153,5 @@ Where one has a section "The resulting design", that section states today's rule
 - [cost-of-the-correctness-fixes](cost-of-the-correctness-fixes.md): What the fixes cost at full size.
 - [large-runs](large-runs.md): Runs on many machines.
 - [mechanism-counts](mechanism-counts.md): Counts of mechanisms and time constants.
+- [build-time](build-time.md): Unity builds, and a preset for editing.
 - [documentation-size](documentation-size.md): The structure and size of the manual.
