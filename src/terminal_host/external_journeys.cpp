@@ -12,11 +12,12 @@ void ExternalTerminals::resume_journey(wire::Customer& row, bool is_takeover) {
   Epoch entry_epoch = is_takeover ? find_last_booking_end(row, epoch) : 0;
   if (row.has_itinerary()) {
     const Vec3 origin = to_position(customer::to_lat_lon(row.position()));
-    *row.mutable_position() = Follower(row).get_position(epoch);
+    const Follower follower(row);
+    *row.mutable_position() = follower.get_position(epoch);
     const Vec3 destination = to_position(customer::to_lat_lon(row.position()));
     if (origin != destination && customer::is_admitted(row)) row.set_has_moved(true);
     if (customer::crosses_tile_or_cell_edge(radio_.get_network(), origin, destination, epoch))
-      entry_epoch = epoch;
+      entry_epoch = std::max(entry_epoch, follower.find_last_entry(radio_.get_network(), epoch));
   }
   row.set_entry_epoch(std::max(row.entry_epoch(), entry_epoch));
   update_booked_rank(row, row.booked_epoch(), epoch);

@@ -1,5 +1,7 @@
 #include "terminal_host/journeys.hpp"
 
+#include <ranges>
+
 #include "core/random.hpp"
 #include "core/timing.hpp"
 #include "customer/positions.hpp"
@@ -45,6 +47,24 @@ std::optional<Epoch> Follower::find_next_step(Epoch epoch) const {
   const std::span waypoints = itinerary_.get_waypoints();
   if (get_step_start(epoch) >= waypoints.back().epoch) return std::nullopt;
   return get_step_start(std::max(epoch, waypoints.front().epoch)) + step_epochs_;
+}
+
+Epoch Follower::find_last_entry(const Network& network, Epoch epoch) const {
+  const Vec3 destination = itinerary_.get_position(get_step_start(epoch));
+  const auto is_outside = [&](Epoch other) {
+    return customer::crosses_tile_or_cell_edge(
+        network, itinerary_.get_position(get_step_start(other)), destination, epoch);
+  };
+  Epoch inside_epoch = epoch;
+  for (const Waypoint& waypoint : std::views::reverse(itinerary_.get_waypoints())) {
+    if (waypoint.epoch >= epoch) continue;
+    if (is_outside(waypoint.epoch)) {
+      const auto epochs = std::views::iota(waypoint.epoch, inside_epoch + 1);
+      return *std::ranges::partition_point(epochs, is_outside);
+    }
+    inside_epoch = waypoint.epoch;
+  }
+  return 0;
 }
 
 void update_booked_rank(wire::Customer& row, std::uint32_t previous_epoch, Epoch epoch) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "customer/bookings.hpp"
+#include "topology/network.hpp"
 
 namespace skylease::terminal_host {
 
@@ -20,6 +21,8 @@ class Follower {
   wire::TerminalPosition get_position(Epoch epoch) const;
   /// Returns the first step after `epoch` that can move the terminal, if there is one.
   std::optional<Epoch> find_next_step(Epoch epoch) const;
+  /// Returns the step that entered the tile and cells of the position in `epoch`, or 0 if none did.
+  Epoch find_last_entry(const Network& network, Epoch epoch) const;
 
  private:
   Epoch get_step_start(Epoch epoch) const;

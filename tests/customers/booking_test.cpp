@@ -222,5 +222,22 @@ TEST_F(BookingTest, TerminalFollowsItsItineraryWithoutAGapUntilItGetsAPosition) 
   EXPECT_GT(get_rank_epoch(ships.front()), rank_epoch);
 }
 
+TEST_F(BookingTest, HostWithoutItsCacheKeepsTheRanksOfTerminalsAfterTheirItinerary) {
+  const Users ships = admit_ships(10);
+  wire::TerminalChange change = make_move(sea);
+  *change.mutable_itinerary() = make_itinerary(sea, {0, 41}, 1s, 13s);
+  for (const std::uint32_t ship : ships) change_terminal(ship, {change});
+  run_for(25s);
+  const auto list_rank_epochs = [&] {
+    std::vector<Epoch> epochs;
+    for (const std::uint32_t ship : ships) epochs.push_back(get_rank_epoch(ship));
+    return epochs;
+  };
+  const std::vector<Epoch> expected_epochs = list_rank_epochs();
+  restore_nodes({{customer_host, {}}});
+  run_for(3s);
+  EXPECT_EQ(list_rank_epochs(), expected_epochs);
+}
+
 }  // namespace
 }  // namespace skylease
