@@ -128,6 +128,27 @@ the five kills were 100 ms apart in all, so they did not count as one silence.
 
 With two simulated hosts at 8 and 20% of a core, `slow_restore` fell from 7,450 to 348. That does not isolate these changes: the radio became faster meanwhile, and the kills took 111,000 links instead of 302,000.
 
+### Full size
+
+Alternating runs on 32 idle cores, seeds 50101 to 50103. The later commit also has other changes, among them the faster radio of terminal hosts.
+
+| Measure | c8d99eb3 | 3b5845fa |
+|---|---|---|
+| `slow_restore` | 18,206; 23,084; 56,659 | 10,770; 22,504; 241 |
+| `unadopted_claim` | 5,344; 2,715; 18,482 | 842; 1,029; 0 |
+| Other violations | None; 2 `displaced_minimum`; 832 `unanswered_request` | None |
+| Slowest failover, ms | 621; 606; 618 | 589; 512; 574 |
+| Longest restore of a minimum, ms | 652; 1,249; 751 | 1,149; 650; 748 |
+| Slowest answer, s | 4.3; 3.5; 5.6 | 3.6; 4.2; 4.3 |
+| Generator lag p99.9, ms; a run is valid up to 20 | 25.9; 23.5; 34.5 | 19.7; 17.6; 13.2 |
+| `admission-burst`, thousands per second from 5 to 95% | 266; 221; 283 | 254; 271; 232 |
+
+**`hot-region` still fails all three seeds**, and with that spread the gain in `slow_restore` is not established. The first example of each run is an idle user whose grant came after 2.15 to 2.35 s.
+The histories were not kept. In the starved simulation, such users' two turns were granted but did not work, since most of that host's maps with turns came late; their claims then waited for a review.
+Successors still need up to 1.2 s to read their leases. Raft's four bursts per late call, which both commits have, did not raise the rate of admissions.
+
+The next steps would be a trace of one host in a real run, a charge for surveys in the simulator's cost model, and a limit on the standbys per satellite: the busiest held 163,000 links.
+
 ### Late maps and storms
 
 In one starved simulation, three satellites with about 100,000 links each stalled for one placement of over 240 ms, and hosts dropped 140,000 links. That ended by itself within a second.
