@@ -125,3 +125,12 @@ What stands in the way of 200 cores:
 - **4.9 million datagrams per second**, half of them from access nodes, which had 186,000 sessions with terminal hosts. That is 460 access nodes per host, against 143 with 2 million users.
 
 `check` of that run spent its first 8 minutes on one thread, because it read all plans once per region after a fault had emptied a disk. It now reads them once. The rest took 11 minutes on 8 cores.
+
+## The question after the fixes to hot regions
+
+`hot-region` still fails three of three seeds on 32 idle cores, so no number of machines makes `zanthe-10x-hotspots` pass, and 50 million users are not worth a run yet. Three things cannot be learnt on one machine:
+no simulation has reproduced the 34 million restores or the `lost_admission` of the run on 400 cores, and no machine has been lost or partitioned at this size since the registry exists.
+
+**With 20 million users, do the loss of the registry leader's machine and the partition of another, each during a crowd, cost an admission or grant a unit twice? And do the restores
+remain once terminal hosts and access nodes have idle CPUs?** 200 cores were saturated. At 400, those two roles' machines were 70% busy and the controllers' 48%, so the smallest cluster
+that answers this has 20 machines for each of the two, 13 for controllers and gateways, and one that checks: 424 cores for the nodes. One run.
