@@ -99,6 +99,9 @@ foreach(class seed IN ZIP_LISTS classes seeds)
   add_test(NAME fault_search.former_failures.charged.${class}.${seed}
     COMMAND fault_search --class ${class} --seed ${seed} --count 1 --jobs 1)
 endforeach()
+# It also passed with 40 other values of `run.seed`.
+add_test(NAME fault_search.former_failures.charged.low-limits.1349
+  COMMAND fault_search --class low-limits --seed 1349 --count 1 --jobs 1)
 # In these seeds, candidates once computed geometry for longer than their election timeout.
 foreach(seed IN ITEMS 12 20)
   add_test(NAME fault_search.former_failures.dense.${seed}

@@ -1,33 +1,20 @@
-"""Scenarios and seeds that break a promise in the simulator."""
+"""Scenarios that break a promise in the simulator."""
 
 import subprocess
 from pathlib import Path
 
 import pytest
 from expected_failure import assert_promise, mark_known_issue
-from search_replay import assert_search_passes
+from search_replay import assert_scenario_passes
 
 SEARCH_DIRECTORY = Path(__file__).resolve().parents[2] / "fault_search"
-SEEDS = {
-    "several": (4100364,),
-    "uplink-single": (46, 50),
-    "low-limits": (3866,),
-}
-REPLAYS = {
-    **{path.stem: ("--replay", path)
-       for path in sorted(SEARCH_DIRECTORY.glob("known_failures/*.toml"))},
-    **{f"{name}-{seed}": ("--class", name, "--seed", seed, "--count", 1)
-       for name, seeds in SEEDS.items() for seed in seeds},
-    "leaders_pause_on_lossy_relay-4": (
-        "--replay", SEARCH_DIRECTORY / "known_failures/leaders_pause_on_lossy_relay.toml",
-        "--reseeds", 1, "--seed", 4),
-}
+SCENARIO_PATHS = sorted(SEARCH_DIRECTORY.glob("known_failures/*.toml"))
 
 
 @mark_known_issue("a stored failure; any change of timing can hide it without fixing it")
-@pytest.mark.parametrize("name", REPLAYS)
-def test_stored_scenario_keeps_promises(program, name):
-    assert_search_passes(program, *REPLAYS[name])
+@pytest.mark.parametrize("path", SCENARIO_PATHS, ids=lambda path: path.stem)
+def test_stored_scenario_keeps_promises(program, path):
+    assert_scenario_passes(program, path)
 
 
 def assert_disabled_tests_pass(program, directory, test_filter):
