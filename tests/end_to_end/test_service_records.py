@@ -4,6 +4,7 @@ import csv
 import datetime
 import json
 import shutil
+import time
 
 import pytest
 import skylease
@@ -145,6 +146,19 @@ def test_copy_without_symbolic_links_starts_with_the_records(program, tmp_path):
         copy.start_cluster()
         assert copy.connect_client().get_terminal(user).get_usage().totals.served_s >= 1
         copy.check_safety()
+
+
+def test_downtime_before_a_copy_with_new_modification_times_is_an_outage(program, tmp_path):
+    with start_ring(program, tmp_path) as (cluster, client):
+        user = admit_ferry(client).user
+    time.sleep(5)
+    directory = shutil.copytree(
+        cluster.directory, tmp_path / "copy", symlinks=True, copy_function=shutil.copy)
+    with Cluster(program, directory) as copy:
+        copy.start_cluster()
+        ferry = copy.connect_client().get_terminal(user)
+        usage = wait_for_served_time(ferry, ferry.get_usage().totals.served_s + 1)
+        assert usage.totals.outage_s_by_cause["platform_down"] >= 5
 
 
 def test_records_survive_a_lost_machine_and_a_damaged_file(machines):  # noqa: F811

@@ -332,18 +332,18 @@ void StateDirectory::record_time(Time time) {
   const std::vector<WriteResult> results = writer_->take_results();  // The writer logs failures.
   // A modification time needs no free space, and a disk that has just failed a write does not hang.
   if (!std::ranges::all_of(results, &WriteResult::succeeded)) {
-    const Duration unix_time = (get_start_time() + time).time_since_epoch();
-    const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {unix_time / 1s, unix_time % 1s / 1ns}}};
+    const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {time / 1s, 0}}};
     ::futimens(lock_.get(), times.data());
   }
   if (writer_->is_idle()) write_state();
 }
 
-Time StateDirectory::read_last_running_time() const {
+Time StateDirectory::read_last_running_time(Time now) const {
   struct stat status {};
   check_system_call(::fstat(lock_.get(), &status), "fstat");
-  const UtcTime modification_time{std::chrono::seconds(status.st_mtim.tv_sec)};
-  return std::max(get_last_time(), modification_time - get_start_time());
+  // `record_time` stores cluster time. Creating or copying the file stores Unix time instead.
+  const std::chrono::seconds stored_time(status.st_mtim.tv_sec);
+  return stored_time > now ? get_last_time() : std::max<Time>(get_last_time(), stored_time);
 }
 
 void StateDirectory::write_state() {

@@ -92,7 +92,7 @@ class StateDirectory {
   /// Returns the last value of `record_time`, or 0.
   Time get_last_time() const { return Time(state_.last_time_us()); }
   /// As `get_last_time`, but also counts the calls of `record_time` whose writes have failed.
-  Time read_last_running_time() const;
+  Time read_last_running_time(Time now) const;
   /// Returns the wall-clock instant of time 0.
   UtcTime get_start_time() const { return UtcTime(Duration(state_.start_time_us())); }
   /// Throws InputError if a restart as `host_name` with `start_time` would not continue the state.
