@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "forecast/change_impact.hpp"
 #include "support/booking_sales.hpp"
@@ -114,6 +115,27 @@ TEST(BookedShortfall, AppearsAsTheHorizonRollsAndEndsWithCancellations) {
   for (const BookingHandle handle : std::span(handles).subspan(capacity))
     sales.get_forecast().remove_booking(handle);
   EXPECT_THAT(run_monitor(sales.get_forecast(), epoch, 10min), IsEmpty());
+}
+
+TEST(BookedShortfall, KnownIssueRetirementAlertsForABookingThatEndsBeforeIt) {
+  const int count = 0.9 * compute_capacity(make_ring());
+  const auto list_shortfalls = [count](const Network& network) {
+    BookingSales sales(network, 24h, rate_bps);
+    for (int index = 0; index < count; ++index) sales.add_booking(make_stay(port, 1h, 2h));
+    return sales.monitor_shortfalls();
+  };
+  ASSERT_THAT(list_shortfalls(make_ring()), IsEmpty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_shortfalls(make_ring(2, 10h)), IsEmpty()), "is empty");
+}
+
+TEST(MonitoredShortfall, KnownIssueOmitsAnExcessOfTwoPercent) {
+  const Network network = make_ring(2);
+  BookingSales sales(network, 24h, rate_bps / 10);
+  const int capacity = sales.admit_residents(port, 10'000);
+  for (int count = 0; count < capacity / 50; ++count)
+    sales.get_forecast().add_load(sales.make_load(port));
+  ASSERT_FALSE(sales.get_forecast().find_shortfalls(0).empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(sales.monitor_shortfalls().empty()), "monitor_shortfalls");
 }
 
 TEST(BookedShortfall, OmitsAnAreaThatAdmissionHasFilled) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "support/booking_sales.hpp"
 #include "support/test_network.hpp"
@@ -41,6 +42,17 @@ TEST_F(BookingTest, QuotesAgreeWithTheAdmissionsThatFollowAndReserveNothing) {
     EXPECT_EQ(quote.max_rate_bps >= rate_bps, quote.verdict.admitted);
     EXPECT_EQ(quote.verdict.bottleneck.kind, BottleneckKind::downlink);
   }
+}
+
+TEST_F(BookingTest, KnownIssueQuotedCountIsWrongBesideAnotherTown) {
+  const auto compute_quoted_ratio = [this](int neighbour_count) {
+    BookingSales town_sales(network, orbit_duration, rate_bps);
+    town_sales.admit_residents({port.lat_deg, port.lon_deg + 1.5}, neighbour_count);
+    const double quoted_count = town_sales.quote_position(town_sales.make_load(port)).max_count;
+    return quoted_count / town_sales.admit_residents(port, 500);
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(compute_quoted_ratio(60), 0.9), "compute_quoted_ratio");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(compute_quoted_ratio(120), 1), "compute_quoted_ratio");
 }
 
 TEST_F(BookingTest, BookingsShareCapacityOverTimeAndExcludeOpenEndedMinimums) {

@@ -1,4 +1,6 @@
 // Plants minimums that cannot fit together. All are suspended, so that no grant shows the excess.
+#include <gtest/gtest-spi.h>
+
 #include "checker/ground_truth/user_channel.hpp"
 #include "checker/planted_history.hpp"
 
@@ -32,6 +34,14 @@ TEST_F(AdmittedLoadsTest, ProtectedMinimumsMustFitWithoutAnyOneAccessNode) {
   EXPECT_EQ(count_overcommits(), 3);
   add_event(3, 15s, AdmissionEvent::released, 2);
   EXPECT_EQ(count_overcommits(), 1);
+}
+
+TEST_F(AdmittedLoadsTest, KnownIssueOveradmissionBetweenTheTestedEpochsPasses) {
+  admit_users(units_per_beam / 2 + 1);
+  ASSERT_EQ(count_overcommits(), 3);
+  // The first tested epoch is 99.
+  add_event(3, 9s, AdmissionEvent::released, 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(count_overcommits(), 0), "count_overcommits");
 }
 
 TEST_F(AdmittedLoadsTest, UnprotectedMinimumsMustFitOnAllAccessNodes) {

@@ -1,4 +1,6 @@
 // What works, and what the API says, without the registry or without a terminal host.
+#include <gtest/gtest-spi.h>
+
 #include "customers/customer_cluster.hpp"
 #include "history/history_reader.hpp"
 
@@ -17,6 +19,19 @@ class RegistryOutageTest : public CustomerClusterTest {
   bool has_units(std::uint32_t user) {
     const wire::UserSnapshot snapshot = get_terminal(user);
     return std::ranges::any_of(snapshot.links(), &wire::LinkSnapshot::has_expiry_us);
+  }
+
+  /// Returns a user that its region has acknowledged. The region is paused, so the registry cannot
+  /// get that decision.
+  std::uint32_t admit_without_registry() {
+    const std::uint32_t user = create_terminal(west, {make_request()});
+    while (find_entry(get_region(west), user) == nullptr) run_for(1ms);
+    command_registry(Operation::kill);
+    run_for(4s);
+    command_nodes(list_replicas(get_region(west)), Operation::pause);
+    command_registry(Operation::restart);
+    run_for(4s);
+    return user;
   }
 
   HostAnswer find_name(const std::string& name) {
@@ -71,13 +86,7 @@ TEST_F(RegistryOutageTest, AcknowledgementThatTheRegistryMissedIsShownAndAwaitsN
 }
 
 TEST_F(RegistryOutageTest, AcknowledgementThatTheRegistryLacksStaysShownAndIsMarkedAsStale) {
-  const std::uint32_t user = create_terminal(west, {make_request()});
-  while (find_entry(get_region(west), user) == nullptr) run_for(1ms);
-  command_registry(Operation::kill);
-  run_for(4s);
-  command_nodes(list_replicas(get_region(west)), Operation::pause);
-  command_registry(Operation::restart);
-  run_for(4s);
+  const std::uint32_t user = admit_without_registry();
   const auto expect_admission = [](const wire::UserSnapshot& snapshot, bool is_stale) {
     EXPECT_EQ(snapshot.state(), "admitted");
     EXPECT_EQ(snapshot.terms().min_rate_bps(), 100'000);
@@ -94,6 +103,28 @@ TEST_F(RegistryOutageTest, AcknowledgementThatTheRegistryLacksStaysShownAndIsMar
   command_nodes(list_replicas(get_region(west)), Operation::resume);
   run_for(6s);
   expect_admission(read_terminal(user).snapshots(0), /*is_stale=*/false);
+}
+
+// See journal/bugs/requesting-after-admitted.md.
+TEST_F(RegistryOutageTest, KnownIssueSilentOrRestartedHostShowsRequestingAfterAdmitted) {
+  const std::uint32_t user = admit_without_registry();
+  const auto read_state = [&] { return read_terminal(user).snapshots().at(0).state(); };
+  ASSERT_EQ(read_state(), "admitted");
+  command_nodes({customer_host}, Operation::kill);
+  run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_state(), "admitted"), "requesting");
+  command_nodes({customer_host}, Operation::restart);
+  run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_state(), "admitted"), "requesting");
+}
+
+TEST_F(RegistryOutageTest, KnownIssueMinimumEndsWithItsTokenWhileItsRegionIsDown) {
+  const std::uint32_t user = admit_terminal(west);
+  command_nodes(list_nodes(Role::controller), Operation::kill);
+  run_for(token_lifetime / 2);
+  ASSERT_EQ(get_terminal(user).state(), "admitted");
+  run_for(token_lifetime);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_terminal(user).state(), "admitted"), "suspended");
 }
 
 TEST_F(RegistryOutageTest, ReadsAreMarkedAsStale) {

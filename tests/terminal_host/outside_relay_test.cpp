@@ -1,6 +1,8 @@
 // A scripted outside host, which has the key and breaks the rules.
 #include "terminal_host/outside_relay.hpp"
 
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "core/outside_datagrams.hpp"
@@ -15,7 +17,7 @@ constexpr EnrolmentKey key{1, 2, 3};
 
 class OutsideRelayTest : public GroupFixture {
  protected:
-  OutsideRelayTest() {
+  explicit OutsideRelayTest(std::uint8_t max_links = 1) {
     context.now = 10s;
     wire::Customer row;
     row.mutable_position();
@@ -25,7 +27,7 @@ class OutsideRelayTest : public GroupFixture {
     group.set_request_forwarder([](const ForwardedRequest&) {});
     group.assign_decision(RegionId{0}, {.user = user,
                                         .sequence = 2,
-                                        .terms = {.min_rate_bps = 64'000, .max_links = 1},
+                                        .terms = {.min_rate_bps = 64'000, .max_links = max_links},
                                         .token = token});
     run_until(context.now + epoch_duration);
     wire::HostEnrolment enrolment;
@@ -203,6 +205,40 @@ TEST_F(OutsideRelayTest, HandoversRefusedClaimsAndAFailedNodeCostNoWorkingFloor)
   }
 }
 
+class OutsideRelayWithTwoLinksTest : public OutsideRelayTest {
+ protected:
+  OutsideRelayWithTwoLinksTest() : OutsideRelayTest(/*max_links=*/2) {}
+};
+
+TEST_F(OutsideRelayWithTwoLinksTest, KnownIssueEachFloorCarriesTheWholeMinimum) {
+  relay_claims({{0, claim}, {1, claim}});
+  for (int count = 0; count < 50; ++count) run_epoch();
+  ASSERT_FALSE(floor_nodes.empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(floor_nodes.size(), 1), "floor_nodes");
+}
+
+TEST_F(OutsideRelayTest, KnownIssueBestEffortClaimsExceedTheLinkLimit) {
+  const Claim share{
+      .user = user, .kind = ClaimKind::share, .floor = {.cqi = claim.floor.cqi}, .cap_units = 100};
+  std::set<AccessNodeId> share_nodes;
+  for (int count = 0; count < 50; ++count) {
+    context.messages.clear();
+    for (int node_index = 0; node_index < node_count; ++node_index)
+      relay->handle_datagram(seal_message(node_index, make_claim(share).SerializeAsString()));
+    for (const SentMessage& sent : context.messages) {
+      const DecodedMessage decoded = decode_message(sent);
+      for (const Claim& each : decoded.claims) {
+        if (each.is_release()) share_nodes.erase(decoded.node);
+        if (each.is_share()) share_nodes.insert(decoded.node);
+      }
+    }
+    run_epoch();
+  }
+  ASSERT_FALSE(share_nodes.empty());
+  // A handover may use twice `max_links`.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(share_nodes.size(), 2), "share_nodes");
+}
+
 TEST_F(OutsideRelayTest, ClockOfTheProgramReachesNoAccessNode) {
   EXPECT_FALSE(relay_message(make_claim(claim, 50ms)));
   EXPECT_FALSE(relay_message(make_claim(claim, -200ms)));
@@ -235,6 +271,18 @@ TEST_F(OutsideRelayTest, UplinkLosesItsRequestsAndGetsTheKnownPosition) {
   batch.set_batch_id(Time(1h).count());
   message.mutable_uplink()->set_batch(batch.SerializeAsString());
   EXPECT_FALSE(relay_message(message));
+}
+
+TEST_F(OutsideRelayTest, KnownIssueStatedLossIsTrusted) {
+  wire::UplinkBatch batch;
+  batch.set_batch_id(context.now.count());
+  append_row(*batch.mutable_reports(), TerminalReport{.user = user, .satellite_loss_db = 10});
+  wire::Message message;
+  message.mutable_uplink()->set_batch(batch.SerializeAsString());
+  ASSERT_TRUE(batch.ParseFromString(relay_message(message).value().uplink().batch()));
+  const TerminalReport relayed = decode_rows<TerminalReport>(batch.reports()).value().at(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(relayed.satellite_loss_db, radio.observation.satellite_loss_db),
+                          "satellite_loss_db");
 }
 
 TEST_F(OutsideRelayTest, ChangedAndReplayedDatagramsAreRejected) {
