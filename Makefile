@@ -19,7 +19,9 @@ CPP_FILES = $(shell find $(wildcard src tests benchmarks examples) -name '*.cpp'
 
 .PHONY: build packages configure build-tests run test lint format clean
 .PHONY: package bench
-.PHONY: test-sanitizers mutation-check fuzz
+.PHONY: test-cpp test-python test-sanitizers test-asan test-tsan mutation-check fuzz
+# Each step already uses JOBS cores.
+.NOTPARALLEL:
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target skylease
@@ -38,17 +40,22 @@ build-tests: configure
 run: build
 	$(BUILD_DIRECTORY)/skylease run "$(SCENARIO)" --output "$(OUTPUT)"
 
-test: build-tests
-	$(INSTALL_PACKAGES) package test
+test: test-cpp test-python
+
+test-cpp: build-tests
+	$(INSTALL_PACKAGES) test
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure
+
+test-python: build-tests
+	$(INSTALL_PACKAGES) package test
 	SKYLEASE_PROGRAM="$(CURDIR)/$(BUILD_DIRECTORY)/skylease" $(PYTHON) -m pytest -q -ra \
 		--numprocesses $(PYTEST_WORKERS) --dist loadfile
 
-test-sanitizers:
-	$(MAKE) build-tests PRESET=asan
-	scripts/test-sanitizer asan $(JOBS)
-	$(MAKE) build-tests PRESET=tsan
-	scripts/test-sanitizer tsan $(JOBS)
+test-sanitizers: test-asan test-tsan
+
+test-asan test-tsan:
+	$(MAKE) build-tests PRESET=$(@:test-%=%)
+	scripts/test-sanitizer $(@:test-%=%) $(JOBS)
 
 # The first step fills the compiler cache, and shows that each source also compiles alone.
 mutation-check:

@@ -146,6 +146,7 @@ TEST_F(RateLimiterTest, QuarantinedRatesGoToTheOldestTurns) {
   tunables_.best_effort_grant_epochs = 3;
   LinkTable links(tunables_);
   links.enable_rate_limit(tunables_);
+  links.set_budget(make_budget(0), {0});
   constexpr int user_count = 12;
   for (int user = 0; user < user_count; ++user) {
     links.apply_claim({.user = to_id<UserId>(user),
