@@ -143,6 +143,7 @@ Where one has a section "The resulting design", that section states today's rule
 - [reviews-registry-and-wrong-answers](reviews-registry-and-wrong-answers.md): The same for the registry.
 - [reviews-one-cluster-and-backhaul](reviews-one-cluster-and-backhaul.md): The same for takeover and backhaul.
 - [reviews-scale-uplink-and-bookings](reviews-scale-uplink-and-bookings.md): The same for scale, uplink and bookings.
+- [reviews-final-changes](reviews-final-changes.md): The same for unity builds, gateway leases, the antenna model and the constellation scenarios.
 
 ## Measurements
 
