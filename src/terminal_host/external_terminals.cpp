@@ -23,6 +23,8 @@ using wire::Customer;
 constexpr std::size_t max_free_attempts_per_call = 2048;
 /// The heap is trimmed once this many terminals are freed, and four for each that remains.
 constexpr std::size_t min_trim_terminal_count = 1024;
+/// A move that arrives later than this after its commit can have waited out a takeover.
+constexpr Epoch max_feed_delay_epochs = 5;
 
 /// Returns the point at which the radio has `position`.
 Vec3 round_position(const wire::TerminalPosition& position) {
@@ -79,7 +81,18 @@ void ExternalTerminals::store_row(const Customer& row) {
   terminals_.get_change_tracker().mark_changed(to_id<UserId>(row.user()));
 }
 
+void ExternalTerminals::restore_late_entry_epochs() {
+  for (const auto& [user, entry] : std::exchange(late_entries_, {})) {
+    std::optional<Customer> row = cache_.get_rows().find_row(user);
+    if (!row || row->entry_epoch() != entry.applied_epoch) continue;
+    row->set_entry_epoch(entry.committed_epoch);
+    row->set_previous_entry_epoch(std::min(row->previous_entry_epoch(), entry.committed_epoch));
+    store_row(*row);
+  }
+}
+
 void ExternalTerminals::cache_row(Customer row) {
+  restore_late_entry_epochs();
   extend_users(row.user());
   if (const auto previous = cache_.get_rows().find_row(to_id<UserId>(row.user()))) {
     if (row.has_itinerary() && previous->has_itinerary())
@@ -184,6 +197,7 @@ void ExternalTerminals::track_move(const Customer& previous, Customer& row) {
   const bool is_stationary =
       !has_started_request(state) || (!state.is_admitted() && row.phase() == Customer::REQUESTING &&
                                       row.generation() > state.admission.sequence);
+  const Epoch committed_epoch = row.entry_epoch();
   copy_motion(previous, row);
   if (is_stationary) row.clear_has_moved();
   if (!has_moved(previous, row) || !world_.has_terminal(user)) return;
@@ -197,6 +211,9 @@ void ExternalTerminals::track_move(const Customer& previous, Customer& row) {
                                           round_position(row.position()), move_epoch)) {
     row.set_previous_entry_epoch(row.entry_epoch());
     row.set_entry_epoch(move_epoch);
+    late_entries_.erase(user);
+    if (!row.has_itinerary() && committed_epoch + max_feed_delay_epochs < move_epoch)
+      late_entries_[user] = {committed_epoch, move_epoch};
   }
 }
 

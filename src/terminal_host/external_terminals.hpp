@@ -27,6 +27,9 @@ class ExternalTerminals {
   void extend_users(std::uint32_t user);
   /// Stores a changed row before `start_terminals`.
   void cache_row(wire::Customer row);
+  /// Dates the moves that arrived late from their commits, as a successor has. A paused instance
+  /// applies the queued ones before it learns that it is superseded.
+  void restore_late_entry_epochs();
   /// Starts the terminals of all cached rows, whose admissions were restored, and completes the
   /// restart of the group. `is_takeover` also records the release of each deleted customer, whom
   /// another instance can have served until now.
@@ -55,6 +58,12 @@ class ExternalTerminals {
   void record_opening_rows();
 
  private:
+  /// A move into another tile or cell that this instance got long after the registry's commit.
+  struct LateEntry {
+    Epoch committed_epoch = 0;
+    Epoch applied_epoch = 0;
+  };
+
   /// Calls `visit(row)` for each cached row.
   template <typename Visitor>
   void visit_rows(const Visitor& visit) const;
@@ -86,6 +95,7 @@ class ExternalTerminals {
   CustomerCache& cache_;
   NodeContext& context_;
   boost::unordered_flat_map<UserId, Time> overdue_times_;  ///< Of those that await a decision.
+  std::map<UserId, LateEntry> late_entries_;
   std::deque<std::pair<Time, UserId>> overdue_queue_;
   std::set<UserId> users_with_later_sequence_;
   boost::unordered_flat_map<UserId, Epoch> journey_epochs_;  ///< Those of `journey_queue_`.

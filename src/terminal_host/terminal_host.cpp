@@ -256,6 +256,7 @@ void TerminalHost::follow_assignment() {
     if (!instance.stop_time) instance.stop_time = now + stop_delay;
     if (!starts && now < *instance.stop_time) return;
     instance.stop_time.reset();
+    components_->external_terminals.restore_late_entry_epochs();
     components_->terminals.record_takeover();
     components_->meter.settle_all_accounts(/*is_taken_over=*/true);
     instance.assignments.stop_serving();

@@ -323,6 +323,17 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
       EXPECT_TRUE(allows_users_without_row || rows.contains(user)) << "user " << to_index(user);
   }
 
+  void check_machine_failures() {
+    start_cluster(/*has_lossy_relay=*/false);
+    const ServiceProbe probe(*cluster);
+    run_workload(1, 6, [this] { inject_machine_fault(); });
+    check_histories();
+    check_final_state();
+    const Verdict verdict = cluster->check_promises();
+    EXPECT_EQ(verdict.violation_count, 0) << verdict.text;
+    EXPECT_LE(probe.find_longest_outage(), 5s);
+  }
+
   Random random{static_cast<std::uint64_t>(GetParam())};
   std::optional<SearchCluster> cluster;
   std::optional<ApiWorkload> workload;
@@ -355,14 +366,7 @@ TEST_P(RegistrySearchTest, OverlappingFaultsKeepCallsLinearizable) {
 }
 
 TEST_P(RegistrySearchTest, FailedMachinesCustomersAreServedWithin5Seconds) {
-  start_cluster(/*has_lossy_relay=*/false);
-  const ServiceProbe probe(*cluster);
-  run_workload(1, 6, [this] { inject_machine_fault(); });
-  check_histories();
-  check_final_state();
-  const Verdict verdict = cluster->check_promises();
-  EXPECT_EQ(verdict.violation_count, 0) << verdict.text;
-  EXPECT_LE(probe.find_longest_outage(), 5s);
+  check_machine_failures();
 }
 
 TEST_P(RegistrySearchTest, HandoversCostAMinimumAtMost300Milliseconds) {
@@ -414,6 +418,14 @@ TEST_P(RegistrySearchTest, BookingsTakeEffectOnceUnderOverlappingFaults) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RegistrySearchTest, list_search_seeds(),
+                         testing::PrintToStringParamName());
+
+/// In these seeds, a paused instance resumes with moves in its queue, and later serves again.
+class QueuedMoveTest : public RegistrySearchTest {};
+
+TEST_P(QueuedMoveTest, SupersededInstanceLowersNoRank) { check_machine_failures(); }
+
+INSTANTIATE_TEST_SUITE_P(FormerFailures, QueuedMoveTest, testing::Values(7000000, 7000013, 7000105),
                          testing::PrintToStringParamName());
 
 }  // namespace
