@@ -4,6 +4,7 @@
 #include "checker/planted_history.hpp"
 #include "checker/records/unrecorded_machines.hpp"
 #include "checker/reports/table_export.hpp"
+#include "core/timing.hpp"
 
 namespace skylease::checker {
 namespace {
@@ -120,6 +121,14 @@ TEST_F(PartialHistoryTest, AccessNodeWithoutHistoryRunsWhileItHasLinks) {
   EXPECT_EQ(check_after_crash().violation_count, 0);
   grants.back().start_epoch = 125;
   EXPECT_THAT(check_after_crash().text, HasSubstr("slow_restore at 10.060 s"));
+}
+
+TEST_F(PartialHistoryTest, LinkWithTheExtendedMapTimeoutDoesNotPostponeTheCrash) {
+  plant_cell_kill(min_rate_bps, 104);
+  links.front().end = 10'060ms + extended_map_timeout;
+  EXPECT_EQ(check_after_crash().violation_count, 0);
+  grants.front().end_epoch = 90;
+  EXPECT_THAT(check_after_crash().text, HasSubstr("_minimum at 9.000 s"));
 }
 
 TEST_F(PartialHistoryTest, OutageOnAnAccessNodeWithoutHistoryIsAViolation) {

@@ -1,4 +1,5 @@
 #include "checker/planted_history.hpp"
+#include "checker/promises/deadline_checks.hpp"
 #include "checker/promises/grant_checks.hpp"
 #include "checker/promises/rank_checks.hpp"
 #include "checker/promises/takeover_checks.hpp"
@@ -89,16 +90,19 @@ class TakeoverExcuseTest : public PlantedHistoryTest {
     context.tenures[TerminalHostId{0}] = tenures;
     context.unrecorded_hosts = unrecorded_hosts;
     const std::vector admission_rows(admissions.begin(), admissions.end());
+    const std::vector link_rows(links.begin(), links.end());
     const std::vector grant_rows(grants.begin(), grants.end());
     const std::array records{
         TenureRecords{0, {.admissions = predecessor_rows}},
-        TenureRecords{11, {.admissions = admission_rows, .grants = grant_rows}}};
+        TenureRecords{11,
+                      {.admissions = admission_rows, .links = link_rows, .grants = grant_rows}}};
     Visibility visibility(context);
     const UserTimeline user(context, visibility, UserId{0}, records[1].records);
     ViolationLog log;
     check_grants(user, visibility, records, AcceptedTerms(run.network.get_access_node_count()),
                  log);
     check_ranks(user, log);
+    check_deadlines(user, {}, log);
     return log;
   }
 
@@ -191,6 +195,27 @@ TEST_F(TakeoverExcuseTest, RankCanFallAfterAChangeThatNoInstanceRecorded) {
   EXPECT_EQ(check_user(record_run()).get_count(ViolationKind::lost_admission), 0);
   for (AdmissionRecord& row : admissions) row.sequence = std::min(row.sequence, 2U);
   EXPECT_EQ(check_user(record_run()).get_count(ViolationKind::lost_admission), 1);
+}
+
+TEST_F(TakeoverExcuseTest, RefusalCanFollowAReleaseThatNoInstanceRecorded) {
+  admit_user(0, min_rate_bps);
+  for (const AdmissionEvent event : {AdmissionEvent::request, AdmissionEvent::refused})
+    add_event(0, 10'200ms, event, 3);
+  EXPECT_EQ(check_user(record_run()).get_count(ViolationKind::lost_admission), 0);
+  for (AdmissionRecord& row : admissions) row.sequence = std::min(row.sequence, 2U);
+  EXPECT_EQ(check_user(record_run()).get_count(ViolationKind::lost_admission), 1);
+}
+
+TEST_F(TakeoverExcuseTest, RankOfAnAnnouncedMoveIsNotJudgedAfterAnEarlierRelease) {
+  scenario.populations[0].external = true;
+  admit_user(0, min_rate_bps);
+  admissions.back().admission_epoch = 9;
+  add_event(0, 15s, AdmissionEvent::admitted);
+  admissions.back().admission_epoch = 170;
+  add_event(0, 18s, AdmissionEvent::released, 2);
+  EXPECT_EQ(count_lost_admissions(1), 1);
+  admissions.back().time = 16s;
+  EXPECT_EQ(count_lost_admissions(1), 0);
 }
 
 }  // namespace

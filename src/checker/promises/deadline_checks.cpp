@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "checker/ground_truth/tile_owners.hpp"
+#include "checker/promises/rank_checks.hpp"
 #include "history/enum_names.hpp"
 
 namespace skylease::checker {
@@ -84,6 +85,8 @@ void check_decisions(const UserTimeline& user, ViolationLog& log) {
 void check_admission_kept(const UserTimeline& user, ViolationLog& log) {
   const AdmissionHistory& admission = user.admission;
   for (const AdmissionRecord& answer : admission.revoking_answers) {
+    if (answer.event == AdmissionEvent::refused && follows_unrecorded_change(user, answer))
+      continue;
     const std::string outcome =
         answer.event == AdmissionEvent::refused
             ? fmt::format("refused for {}", history::get_name(answer.reason))

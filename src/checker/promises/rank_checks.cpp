@@ -82,6 +82,10 @@ bool is_epoch_of_move(const UserTimeline& user, const AdmissionRecord& row) {
   // time in which the serving instance has no history.
   if (!user.context.epochs.contains(admission_epoch)) return true;
   if (is_position_unrecorded(user, admission_epoch)) return true;
+  // A deletion ends an itinerary before the move that it has announced.
+  if (user.context.world.is_external(user.id) && admission_epoch > get_epoch(row.time) &&
+      !user.admitted.contains(admission_epoch))
+    return true;
   if (is_move_before_takeover(user, admission_epoch)) return true;
   const EpochSet reviewable = user.enforced & user.connected;
   return std::ranges::any_of(list_move_epochs(user), [&](Epoch move_epoch) {
@@ -91,27 +95,6 @@ bool is_epoch_of_move(const UserTimeline& user, const AdmissionRecord& row) {
     return admission_epoch >= move_epoch - move_lead_epochs &&
            (!review_start || admission_epoch <= *review_start + review_epochs + move_lead_epochs);
   });
-}
-
-/// True if `row` is the first answer after a takeover, and no instance recorded a sequence number
-/// before it. The registry can have used that number for a release or a higher minimum.
-bool follows_unrecorded_change(const UserTimeline& user, const AdmissionRecord& row) {
-  const auto has_gap = [&](const Tenure& tenure) {
-    if (!tenure.is_takeover || tenure.times.start > row.time) return false;
-    std::uint32_t recorded_sequence = 0;
-    std::uint32_t next_sequence = row.sequence;
-    for (const AdmissionRecord& other : user.records.admissions) {
-      if (other.time < tenure.times.start) {
-        recorded_sequence = std::max(recorded_sequence, other.sequence);
-      } else if (other.time < row.time) {
-        if (other.event == AdmissionEvent::admitted) return false;
-        next_sequence = std::min(next_sequence, other.sequence);
-      }
-    }
-    return next_sequence > recorded_sequence + 1;
-  };
-  return std::ranges::any_of(
-      user.context.get_tenures(user.context.network.get_terminal_host(user.id)), has_gap);
 }
 
 /// Whether the user ranks by a booking, by leaving one, or by the start of a host that cannot know
@@ -142,6 +125,25 @@ bool is_epoch_of_booking(const UserTimeline& user, const AdmissionRecord& row) {
 }
 
 }  // namespace
+
+bool follows_unrecorded_change(const UserTimeline& user, const AdmissionRecord& row) {
+  const auto has_gap = [&](const Tenure& tenure) {
+    if (!tenure.is_takeover || tenure.times.start > row.time) return false;
+    std::uint32_t recorded_sequence = 0;
+    std::uint32_t next_sequence = row.sequence;
+    for (const AdmissionRecord& other : user.records.admissions) {
+      if (other.time < tenure.times.start) {
+        recorded_sequence = std::max(recorded_sequence, other.sequence);
+      } else if (other.time < row.time) {
+        if (other.event == AdmissionEvent::admitted) return false;
+        next_sequence = std::min(next_sequence, other.sequence);
+      }
+    }
+    return next_sequence > recorded_sequence + 1;
+  };
+  return std::ranges::any_of(
+      user.context.get_tenures(user.context.network.get_terminal_host(user.id)), has_gap);
+}
 
 void check_ranks(const UserTimeline& user, ViolationLog& log) {
   for (const auto& [previous_epoch, row] : user.admission.demotions) {
