@@ -428,5 +428,12 @@ TEST_P(QueuedMoveTest, SupersededInstanceLowersNoRank) { check_machine_failures(
 INSTANTIATE_TEST_SUITE_P(FormerFailures, QueuedMoveTest, testing::Values(7000000, 7000013, 7000105),
                          testing::PrintToStringParamName());
 
+class UnrecordedReleaseTest : public RegistrySearchTest {};
+
+TEST_P(UnrecordedReleaseTest, RefusalAfterATakeoverIsNoLostAdmission) { check_machine_failures(); }
+
+INSTANTIATE_TEST_SUITE_P(FormerFailures, UnrecordedReleaseTest, testing::Values(7000227),
+                         testing::PrintToStringParamName());
+
 }  // namespace
 }  // namespace skylease
