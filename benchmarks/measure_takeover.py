@@ -31,6 +31,7 @@ from typing import Any
 import skylease
 
 MACHINE_NAMES = "abcde"
+HTTP_PORT = 8470  # Fixed, so that clients reach a restarted machine.
 MIN_RATE_BPS = 32_000
 MIN_RATE_SHARE = 0.2
 BUSY_COUNT = 10
@@ -49,13 +50,14 @@ class Cluster:
         self.directory = directory
         self.start_s = round(time.time()) + 5
         subnet = f"127.{1 + os.getpid() // 256 % 254}.{os.getpid() % 256}"
+        self.addresses = {name: f"{subnet}.{index}" for index, name in enumerate(MACHINE_NAMES, 1)}
         lines = ["shells = [{ satellites = 80, planes = 1, phasing = 0, inclination_deg = 1 }]",
                  "relay = [{ delay_ms = [20, 80] }]",
                  "populations = [{ count = 1, area = { lat_deg = 0, lon_deg = 9, "
                  "radius_km = 9 } }]",
                  "run = { duration_s = 1, warmup_s = 0 }"]
         for index, name in enumerate(MACHINE_NAMES):
-            lines += [f'[[hosts]]\nname = "{name}"\naddress = "{subnet}.{index + 1}"',
+            lines += [f'[[hosts]]\nname = "{name}"\naddress = "{self.addresses[name]}"',
                       f'[[gateways]]\nzone = "{name}"',
                       f"lat_deg = {index % 2 * 8 - 4}\nlon_deg = {index * 9 - 8}"]
         directory.mkdir(parents=True)
@@ -74,14 +76,15 @@ class Cluster:
     def start_machine(self, machine: str) -> None:
         start_time = datetime.fromtimestamp(self.start_s, timezone.utc).strftime("%FT%TZ")
         self.run_command(machine, "up", self.directory / "scenario.toml", "--host", machine,
-                         "--key-file", self.directory / "key", "--start-time", start_time)
+                         "--key-file", self.directory / "key", "--start-time", start_time,
+                         "--http-address", self.addresses[machine], "--http-port", str(HTTP_PORT))
 
     def stop_machine(self, machine: str) -> None:
         subprocess.run([self.programs[machine], "down", "--state", self.directory / machine],
                        capture_output=True)
 
-    def connect_client(self, machine: str) -> skylease.Client:
-        return skylease.Client.from_directory(self.directory / machine)
+    def connect_client(self, machines: str) -> skylease.Client:
+        return skylease.Client.from_directory(*(self.directory / machine for machine in machines))
 
     def get_time_s(self) -> float:
         return time.time() - self.start_s
@@ -168,32 +171,28 @@ def upgrade_in_turn(cluster: Cluster, program: Path) -> None:
         print(f"upgraded machine {machine} in {time.monotonic() - start_s:.1f} s", flush=True)
 
 
-def change_customers(cluster: Cluster, machine: str, users: list[int], stop: threading.Event,
+def change_customers(client: skylease.Client, users: list[int], stop: threading.Event,
                      seed: int) -> tuple[float, list[tuple[int, str]]]:
     """Returns the longest time between two confirmed changes, and each created user and name.
 
-    Every second change is a creation, whose loss no later change can hide. The next machine's API
-    is used once that of `machine` is down.
+    Every second change is a creation, whose loss no later change can hide.
     """
     generator = random.Random(seed)
     longest_s, last_s = 0.0, time.monotonic()
     created = []
     for index in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
         try:
-            client = cluster.connect_client(machine)
             if index % 2:
                 name = f"created-{seed}-{index}"
                 created.append((client.create_terminal(0, 10, name=name).user, name))
             else:
                 client.get_terminal(generator.choice(users)).set_demand(
                     generator.randrange(BUSY_DEMAND_BPS))
-        except (skylease.ApiError, OSError) as error:
-            if isinstance(error, OSError):
-                machine = MACHINE_NAMES[MACHINE_NAMES.index(machine) - 1]
+        except (skylease.ApiError, OSError):
             time.sleep(0.02)
             continue
         longest_s, last_s = max(longest_s, time.monotonic() - last_s), time.monotonic()
-    return longest_s, created
+    return max(longest_s, time.monotonic() - last_s), created
 
 
 def find_outages(cluster: Cluster, users: set[int], epochs: range) -> list[list[range]]:
@@ -251,8 +250,10 @@ def measure_event(cluster: Cluster, arguments: argparse.Namespace) -> None:
                                             arguments.seed)
     time.sleep(SETTLING_S)
     stop = threading.Event()
+    client = cluster.connect_client(
+        MACHINE_NAMES if arguments.event in ("rolling", "full-stop") else survivor)
     with ThreadPoolExecutor(WRITER_COUNT) as executor:
-        writers = [executor.submit(change_customers, cluster, survivor, busy_users, stop, seed)
+        writers = [executor.submit(change_customers, client, busy_users, stop, seed)
                    for seed in range(WRITER_COUNT)]
         try:
             start_s = cluster.get_time_s()
