@@ -139,6 +139,7 @@ Where one has a section "The resulting design", that section states today's rule
 - [combined-features-audit](combined-features-audit.md): Operator features used together.
 - [registry-outside-test](registry-outside-test.md): The registry, tested through the API alone.
 - [promise-checks](promise-checks.md): Checks of the promises from outside.
+- [release-checks](release-checks.md): Stored data, upgrades, old bugs and the package.
 - [reviews](reviews.md): Model reviews of changed tests and protocol.
 - [reviews-registry-and-wrong-answers](reviews-registry-and-wrong-answers.md): The same for the registry.
 - [reviews-one-cluster-and-backhaul](reviews-one-cluster-and-backhaul.md): The same for takeover and backhaul.

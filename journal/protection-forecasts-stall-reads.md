@@ -14,3 +14,5 @@ No test covers that change, because it is one of timing.
 **The cost itself.** A read evaluated a request, which also reserved a chunk of quota, so that thousands of reads made areas look contended. It now only surveys. A tile with over 4 satellites at every sample,
 whose group's centre always has over 8 above the mask, needs no search of in-line events at all. `geometry_benchmark --benchmark_filter=find_protection` reads 5,000 random tiles with a new cache:
 2.7 core-seconds under 1,200 satellites and 10 under 12,000, on a loaded machine. Most of that lists the passes over each tile group. Bent pipes and `gso_avoidance_deg` always need the search.
+
+Responses to changes still wait for their forecasts, [up to 57 s under a sparse sky](release-checks.md#reproductions-of-earlier-bugs).
