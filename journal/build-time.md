@@ -66,8 +66,9 @@ On an idle 32-core AMD EPYC with `CCACHE_DISABLE=1`, user and system time of one
 | Median and slowest unit, with 32 jobs | 5.9 s, 46 s | 11 s, 73 s |
 | `simulate scenarios/zanthe-faults.toml`, three alternating runs | 113, 96, 99 s | 112, 95, 102 s |
 
-The simulation's report and history are byte-identical. clang-tidy takes 49 core-minutes for 867 sources in 174 units; one typical
-source alone takes 14 s.
+The simulation's report and history are byte-identical. Runs on real processes were not timed with both builds.
+clang-tidy takes 49 core-minutes for 867 sources in 174 units; one typical
+source alone takes 14 s. The TSan build takes 49 core-minutes; the sanitizer builds were not measured with one unit per source.
 
 The goal of 17 core-minutes is missed. Most of the remainder is optimization at `-O2`.
 
