@@ -138,6 +138,7 @@ Where one has a section "The resulting design", that section states today's rule
 - [full-area-test](full-area-test.md): A seeded test of customers in full areas.
 - [combined-features-audit](combined-features-audit.md): Operator features used together.
 - [registry-outside-test](registry-outside-test.md): The registry, tested through the API alone.
+- [outside-check](outside-check.md): The promises, compared with what clients send and get during faults and operations.
 - [promise-checks](promise-checks.md): Checks of the promises from outside.
 - [release-checks](release-checks.md): Stored data, upgrades, old bugs and the package.
 - [reviews](reviews.md): Model reviews of changed tests and protocol.
