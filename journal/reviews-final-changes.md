@@ -16,6 +16,9 @@ A model that wrote none of these changes read their diffs, the checker's antenna
 | A `commit_timeout` is excused only while no registry replica connects the leaders | Stricter |
 | A lower rank is not judged in an epoch whose host instance has no history | Weaker, but only in a window that lists that host as unrecorded |
 | Restated positions apply from the start of a window | Removes false violations, and excuses nothing |
+| A refusal is no `lost_admission` if it is the first answer after a takeover and a sequence number is missing | Weaker. A registry that forgets an admission during such a gap passes `check`, and `excused` does not count it. The Python checker has no such excuse |
+| A rank in the future is not judged if the customer is released before that epoch | Weaker, only for a customer that leaves within a review's time |
+| The crash of an unrecorded access node can be dated earlier, by the extended map timeout | Weaker: the withdrawal of all its grants in that interval looks like the crash |
 | The backoff test expects a factor of 6 instead of 8 | Follows the shorter retry delay, and a new test bounds that |
 | The mutations of gateway leases were rewritten | They plant the same bugs |
 | Known failures that pass are replayed with three more seeds | Stricter |
@@ -57,4 +60,4 @@ The three constellations were simulated once each, without a violation. They sho
 | Asserted as intended by an ordinary test | A full gateway serves by arrival; a fade excuses a displacement of up to 2 s |
 | Needs full size or real time | Best-effort waits after a pause of all satellites; the size limits, except the hot region; the latencies of lookups and first reads |
 | Needs several machines or a frozen disk | A hanging disk; `apply` beside a silent machine or after a loss of the quorum; a backup's original; an enrolment that `recover` lost; false violations after lost logs or a freeze |
-| Not written | A second crossing of a tile's edge after a restart; bits that gateways drop; records of `run --host`; an outside host's stated demand; overadmission in rain; unchecked segments after a crash; a replaced machine without terminals; the checkers' disagreement |
+| Not written | Long waits in an overfull port on short CPUs; slow first responses under few satellites; the memory of deleted customers; a second crossing of a tile's edge after a restart; bits that gateways drop; records of `run --host`; an outside host's stated demand; overadmission in rain; unchecked segments after a crash; a replaced machine without terminals; the checkers' disagreement |
