@@ -47,3 +47,11 @@ The 33 failing scenarios were replayed with their own seed and five others, beca
 | Held floors precede requested ones at the gateway | It needs a further field in each request. The node's own restraint covers a failover, but not a node that never used the failed gateway |
 
 Moving floors to the gateways with unused leases first, together with the restraint on second floors at every node, was built and removed: 17 of 188 replays failed with it, and 16 without.
+
+## Searches afterwards
+
+On d0216bff, from seed 13000000. The realistic classes have no backhaul limits, so these changes do not affect them. `known_issues/test_failing_seeds.py` has each failing seed.
+
+| Class | `small` | `backhaul` | `payloads` | `uplink` | `no-fault` | `single` | `several` |
+|---|---|---|---|---|---|---|---|
+| Failed | 0 of 1,000 | 1 of 1,000 | 2 of 1,000 | 1 of 1,000 | 3 of 600 | 1 of 600 | 5 of 400 |
