@@ -21,8 +21,8 @@ The pages served two readers at once: users, and people who change a mechanism.
 | Fields of the API, options of commands, ranges of keys | `openapi.yaml`, `--help` and the error messages, which already had them |
 | Failing seeds, and the commands of minor benchmarks | A README beside their files |
 
-The manual now has about 22,000 words on 28 pages. **Most of the reduction is a move:** about 20,000 words went to the journal, largely unchanged, and the project's text as a whole did not shrink.
-The changelog went from 4,084 to about 1,100 words, because `journal/bugs` already describes each fix.
+The manual now has about 22,300 words on 28 pages, with the additions made since. **Most of the reduction is a move:** about 20,000 words went to the journal, largely unchanged, and the project's text as a whole did not shrink.
+The changelog went from 4,084 to about 1,400 words, because `journal/bugs` already describes each fix.
 
 A script compared the identifiers of the old pages with the new text. Those that are gone are self-describing JSON keys, minor metrics and alternative spellings of input fields.
 
