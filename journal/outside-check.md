@@ -2,7 +2,7 @@
 
 A model that wrote none of the product listed what the brief and the manual promise, recorded what clients send and get during faults and operations, and compared the two.
 No confirmed change was lost, no read was wrong, and no capacity was sold twice. The wrong answers were in the service records, in one rank, and in the verdicts of `check`.
-In the last run, which lacked CPU time, minimums in an overfull port broke the time limits.
+In two runs that lacked CPU time, minimums in an overfull port broke the time limits.
 
 ## Method
 
@@ -30,11 +30,14 @@ The steps kill, pause, cut, erase and revert a machine; crash all machines; kill
 | With the fixes of the records | 14, five of them overlapped | 29,862 | None | Failed falsely; see below |
 | The same | 6, without the loss of a machine | 11,509 | None | Passed |
 | 444241d0, with all fixes | All 19 | 33,853 | None in 121,767 comparisons | No double grant, stale term, version regression or overcommit. 6 of 14 windows failed promise 2, and one also promise 4 |
+| The same, also overloaded | 6: a satellite, leaders, a split, the upgrade, two machines | 12,023 | None | 8 `unserved_minimum` in 1 of 10 windows |
+| The same, with 0.2% of the CPU time stolen | The same 6 | 13,688 | None | No violation in 10 windows |
 
-During the last run the virtual machine was overloaded: shortly afterwards, 45% of the time of such three cores was stolen, and the 99th percentile of the hosts' lag was 28 to 49 ms in the failed windows without a pause.
+During the run with all steps the virtual machine was overloaded: shortly afterwards, 45% of the time of such three cores was stolen, and the 99th percentile of the hosts' lag was 28 to 49 ms in the failed windows without a pause.
 `check` counted 24 `unserved_minimum`, 12 `displaced_minimum`, one `slow_restore` and one `lost_admission`. Except for that rank at a takeover, all printed examples are in the overfull port:
-a minimum lost one epoch without a notice, or a visitor stayed suspended for 2 to 14 s beside spare units. The suspensions began after 400 s, which no earlier run had judged with an overfull port.
-Whether they need the CPU shortage is not established. Repeat the run on an idle machine.
+a minimum lost one epoch without a notice, or a visitor stayed suspended for 2 to 14 s beside spare units. In the examples read, those units were held by lower ranks, or spread over several satellites.
+The lag was under 11 ms in the last run, which had no violation, and six runs of such a port on one machine without faults had none either. So late maps are the likely trigger.
+No deterministic test shows the bug, and all 19 steps have not run on an idle machine.
 
 ## Promises
 
@@ -43,7 +46,7 @@ Whether they need the CPU shortage is not established. Repeat the run on an idle
 | Area | Promise | Result |
 |---|---|---|
 | Brief | No unit is granted twice, and stale terms are rejected | Kept, in schedule streams and by `check` |
-| | An acknowledged minimum survives any single failure | No admission was dropped. **Broken** for short times in the overfull port; see above |
+| | An acknowledged minimum survives any single failure | No admission was dropped. **Broken** in the overfull port during a CPU shortage; see above |
 | | Versions of a link only rise | Kept, also across restores |
 | | A working grant follows a drop within 2 s | **Broken** once, for a visitor of the overfull port. A dead machine's customers wait for the takeover |
 | | Overload is refused, never overcommitted | Kept |
