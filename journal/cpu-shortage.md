@@ -84,3 +84,14 @@ unasked, because only the terminal knows which beam covers it.
 | Leader | An access node acknowledges late | Sends it changes once per epoch, or on one path only |
 | Gateway | Input is over 400 ms old | Drops it |
 | Any stream | Missing or late acknowledgements | Repeats only three segments, and extends its timeout |
+
+## Too few cores from the start
+
+`zanthe-faults` needs about 10 cores. These are single runs of 49affbe2 with seed 40801, confined to fewer for the whole run, on a machine whose other cores were busy. Both are invalid by their generator lag, of 8 and 17 s.
+
+| Cores | Admitted | Minimums served | Violations |
+|---|---|---|---|
+| 8 | 1.37 million; 256,000 refused | 98% or more until 73 s, then down to 62% | 2.75 million. 1.23 million are `lost_admission`, which counts 5 s without a link or notice |
+| 4 | 9,056 | None was admitted | 700,000, nearly all `unanswered_request` |
+
+Neither granted a unit twice. The goal that minimums suffer last is **missed**: regions keep admitting users that the nodes then cannot serve. The recovery after the CPUs return was not measured.

@@ -223,3 +223,10 @@ without roles now checks, while the other machines start the next run.
 Thread CPU times per 2 ms window, over 4 s of `zanthe.toml` after the burst, gave a critical path of 1.34 s on 32
 threads. Serial delivery added 0.53 s. Senders now deliver into locked mailboxes, and controllers and terminal hosts
 start first. A lookahead per role was not built: leaders' passes were only 0.52 s of that path.
+
+## Leader placement and large reports
+
+A leader hands over to the follower on the least loaded machine if that machine's CPU use has been lower by 15 points, plus twice the leader's own use, for 7 to 14 s. That time differs between replicas,
+so the leaders of a machine leave one by one. Repeated handovers back off. Leases and floors outlast a handover, so no minimum has a gap.
+
+A successor waits up to 1 s for large lease reports, and meanwhile admits nobody. Terminals keep their service with claims.

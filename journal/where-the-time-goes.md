@@ -134,3 +134,50 @@ no simulation has reproduced the 34 million restores or the `lost_admission` of 
 **With 20 million users, do the loss of the registry leader's machine and the partition of another, each during a crowd, cost an admission or grant a unit twice? And do the restores
 remain once terminal hosts and access nodes have idle CPUs?** 200 cores were saturated. At 400, those two roles' machines were 70% busy and the controllers' 48%, so the smallest cluster
 that answers this has 20 machines for each of the two, 13 for controllers and gateways, and one that checks: 424 cores for the nodes. One run.
+
+## 20 million users with a lost and a partitioned machine, at 49affbe2
+
+Fresh machines of the same kind. Other guests took 2 to 59% of their busy CPU time, with a median of about 15%. Each row is one run.
+
+| Run | Machines: terminal hosts; access nodes; controllers; gateways | Result |
+|---|---|---|
+| 49affbe2, seed 40701 | 20; 20; 13 for both | **Collapsed.** The hosts that were read had half of their users and 5% of their minimums admitted, from 14 s to the end. Not checked |
+| c8d99eb3, the same seed and machines, for 40 s | The same | **Collapsed** in the same way, so the fixes to hot regions are not the cause |
+| 49affbe2, seed 40702, without the five most contended machines: 384 cores | 16; 16; 9; 7 | Served 19.6 million, and 1,422,351 of 1,430,967 minimums at the end. **Failed and invalid** |
+
+**The collapse.** My reasoning that 13 machines suffice, because 16 had been 48% busy, was wrong: that was the mean after the arrivals. The 13 had 1 to 22% idle time, and three of them lost half of their time to other guests.
+The region that was read reached term 72, and committed nothing after 23 s. The controllers of one machine answered `commit_timeout` 57 million times. Those answers and the repeated requests all pass the gateways,
+whose traffic shares each machine's forwarder and tunnel with Raft. So the overload probably sustains itself by delaying heartbeats past the election timeout of 290 ms. The third run changed the layout and
+the machines together, so it does not isolate that. Not tried: election timeouts that grow after lost terms, and a path for Raft that bypasses the bundles.
+
+**The third run** added two faults to the scenario's. From 41.3 to 51.3 s, all nodes on the machine of `registry:0`, which leads at the start, were killed and lost their disks. From about 65 to 70 s, the network
+partitioned another controller machine, of which the checker knew nothing. That was 4 s after the last crowd, not during it.
+
+| Measure | Result |
+|---|---|
+| `double_grant`, `stale_term`, `version_regression`, `overcommit` | 0 |
+| `slow_restore`; `unadopted_claim` | 167,045; 101,896 |
+| `unserved_minimum`; `displaced_minimum` | 25,051; 18,277 |
+| `unanswered_request`; `leaked_lease`; `lost_admission` | 18,691; 200; 13 |
+| Availability | 99.55%: 95.1 to 99.0% in the hot spot, 99.1 to 99.2% in the ocean fleets, 99.85% for rural users |
+| Restore of a minimum after kills and pauses, median; p99 | 575 ms; 11.9 s |
+| Slowest of 21 failovers; slowest answer | 1,172 ms; 7.6 s |
+| Generator lag, p99.9 | 103 ms |
+| `check`, on 8 cores | 18 minutes |
+
+This is worse than the run on 400 cores, which had neither fault, other machines and an earlier program.
+
+Two of the 13 `lost_admission` were read. Each was a best-effort user whose three links were removed within 250 ms, at 49 s, and who got new ones 8 and 13 s later. The one whose requests and grants were read
+had not asked again, and its region was still in term 1, so no ledger had forgotten it. Why the links ended is not traced. The history of 6.6 GB was not kept.
+
+| Machines, from 20 to 76 s | Cores | Nodes | Launchers | Tunnel, sampler, system |
+|---|---|---|---|---|
+| Terminal hosts | 128 | 69.4 | 5.0 | 14.3 |
+| Access nodes | 128 | 54.3 | 10.6 | 17.5 |
+| Controllers and registry | 72 | 28.0 | 2.8 | 6.1 |
+| Gateways | 56 | 6.9 | 3.2 | 8.7 |
+
+**The restores remain:** 39 million, after 1.4 million late maps, spread evenly over all 16 host machines. The second question is still open, because those machines were 69% busy and not idle.
+A simulation of 600,000 rural users under the same 12,000 satellites and relay loss, without charged work, had 28 restore grants among 18,800 best-effort users in 10 s, so they are no property of the dense sky.
+On the four access machines that were read, about 80% of the nodes' loop iterations were polls for a CPU shortage, at a mean load of 64%. About 900 nodes on 8 cores send their maps at the same instant of an epoch.
+That peak is the first thing to try: fewer sessions per node, or maps that are spread over the epoch.
