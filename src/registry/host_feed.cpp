@@ -91,6 +91,8 @@ bool HostFeed::has_unimported_host() const {
 }
 
 bool HostFeed::is_responsive(TerminalHostId host) const {
+  // `recover` has lost a later assignment, so the table names an instance that can lack rows.
+  if (get_started_assignment(host) > environment_.table.get_assignment(host)) return false;
   const auto found = hosts_.find(get_assigned_instance(host));
   return found != hosts_.end() &&
          environment_.get_time() < found->second.poll_time + host_silence_timeout;

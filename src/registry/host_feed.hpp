@@ -29,8 +29,8 @@ class HostFeed {
   void update_hosts();
 
   std::uint64_t get_visible_revision() const { return visible_revision_; }
-  /// True if the host's assigned instance has polled within the last second, and so has stated the
-  /// identifiers that it knows.
+  /// True if the instance with the host's latest known assignment is the assigned one and has
+  /// polled within the last second, and so has stated the identifiers that it knows.
   bool is_responsive(TerminalHostId host) const;
   /// True while a host can have terminals, and so names, that the table lacks.
   bool has_unimported_host() const;

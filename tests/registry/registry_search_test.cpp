@@ -334,6 +334,12 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
     EXPECT_LE(probe.find_longest_outage(), 5s);
   }
 
+  void check_registry_rollback() {
+    start_cluster(random.draw_bernoulli(0.5));
+    run_with_rollback(std::nullopt);
+    check_final_state(/*allows_users_without_row=*/true);
+  }
+
   Random random{static_cast<std::uint64_t>(GetParam())};
   std::optional<SearchCluster> cluster;
   std::optional<ApiWorkload> workload;
@@ -393,9 +399,7 @@ TEST_P(RegistrySearchTest, RestoredRegionConvergesToTheRows) {
 }
 
 TEST_P(RegistrySearchTest, RestoredRegistryReusesNoIdentifierAndConverges) {
-  start_cluster(random.draw_bernoulli(0.5));
-  run_with_rollback(std::nullopt);
-  check_final_state(/*allows_users_without_row=*/true);
+  check_registry_rollback();
 }
 
 TEST_P(RegistrySearchTest, BookedRanksSurviveSingleFaultsAndTakeovers) {
@@ -433,6 +437,14 @@ class UnrecordedReleaseTest : public RegistrySearchTest {};
 TEST_P(UnrecordedReleaseTest, RefusalAfterATakeoverIsNoLostAdmission) { check_machine_failures(); }
 
 INSTANTIATE_TEST_SUITE_P(FormerFailures, UnrecordedReleaseTest, testing::Values(7000227),
+                         testing::PrintToStringParamName());
+
+/// In this seed, a superseded instance that lacks a row is the first to poll a restored registry.
+class LostAssignmentTest : public RegistrySearchTest {};
+
+TEST_P(LostAssignmentTest, SupersededInstanceGetsNoCreation) { check_registry_rollback(); }
+
+INSTANTIATE_TEST_SUITE_P(FormerFailures, LostAssignmentTest, testing::Values(7000112),
                          testing::PrintToStringParamName());
 
 }  // namespace

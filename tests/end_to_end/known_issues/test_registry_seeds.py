@@ -14,7 +14,6 @@ SEEDS = {
     "displacement-at-a-takeover": ("FailedMachines", 7000294),
     "admitted-customer-shows-as-requesting": ("OverlappingFaults", 7000045),
     "stale-answer-has-the-demand-of-later-terms": ("OverlappingFaults", 7000381),
-    "restored-registry-repeats-an-identifier": ("RestoredRegistry", 7000112),
 }
 
 

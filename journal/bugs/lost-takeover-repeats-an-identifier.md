@@ -1,0 +1,13 @@
+# A registry that had lost a takeover issued an identifier again
+
+**Found by** the registry search, `RestoredRegistry` seed 7000112.
+
+**Cause.** A creation goes only to a host whose assigned instance has just stated its identifiers. The restored table still assigned instance 0, which had been cut off,
+lacked user 98 and knew that it was superseded. It polled 1 ms before the standbys, and a creation in between got 98 again.
+The missing invariant is that only the instance with the latest known assignment speaks for its host.
+
+**Fix.** A host gets no creation while an instance reports a later assignment than the table has. The registry already commits that assignment again within one review.
+
+**What remains**, from reading the code. An instance that lacks a row and does not know of the takeover can still poll first, and an enrolment does not wait for a poll.
+
+**Test.** `LostAssignmentTest.SupersededInstanceGetsNoCreation`.
