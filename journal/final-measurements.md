@@ -103,3 +103,109 @@ so the violations are not diagnosed. The wait is the time that the virtual CPUs 
 `zanthe-faults`, `a7873f4`, seed 64: valid, no violation, 99.9948%, worst tile 99.833%, 408.1 Gbit/s, 0.54 link changes, 175 kbit/s at the 5th
 percentile, failover 647 ms, planning p99 10.3 ms, 10.8 cores, 6.6 GiB. Late users at settings fell to 542. Terminal hosts still use 3.5 cores, so
 the lost standbys were not the main cause of that rise. 6 grant-epochs were interfered.
+
+## Figures up to c8d99eb3
+
+`zanthe-faults.toml` with the changes from `c77101a` to `e4276c0` on `bb176eb`: 24 faults in 120 s, 127,100 minimums, and no refusal. The figures are those of
+seeds 30201 to 30203, all valid. [The journal](node-cost.md#full-size) has each role's cost and limit.
+
+| Measure | Result | Target |
+|---|---|---|
+| Violations | 0 | 0 |
+| Minimum-rate availability | 99.99904 to 99.99909% | 99.999% |
+| Worst-tile availability | 99.958 to 99.975% | 99.99%, **missed** |
+| Restore of a minimum after kills and pauses, p99.9; max | 129 to 132 ms; 227 ms | 200 ms; 1 s |
+| The same after cuts; when the leader dies too, max | 252 ms; 132 ms | 400 ms; 200 ms |
+| Best-effort restore, max | 352 ms | 400 ms |
+| [Late users](../docs/report.md) in the largest storm after a failure; at a setting | 0 to 2,354; 0 | 0, **missed** |
+| The same in all storms | 2,903 to 3,944; 18 to 20 | |
+| Planned handovers of minimums without a gap | 99.9895 to 99.9986% | 99.99%, **missed** in one run |
+| Answer to a request, median; max | 0.32 to 0.33 s; 1.7 s | 5 s |
+| Failover, max | 558 to 569 ms | 700 ms |
+| Planning per epoch, p99 | 11.8 to 13.6 ms | 10 ms, **missed** |
+| Missed epochs | 0 | |
+| Delivered traffic | 401.8 to 402.2 Gbit/s | 402 Gbit/s, **missed** in two runs |
+| 5th percentile of active users' rates | 150.5 to 150.8 kbit/s | 150 kbit/s |
+| Best-effort wait, p99 | 429 ms | 500 ms |
+| Link changes per user-minute | 0.56 to 0.59 | 0.39, **missed** |
+| Cores: controllers; all nodes | 1.7 to 1.8; 10.2 to 10.6 | 1; 6, **missed** |
+| Memory | 6.2 GiB | 4 GiB, **missed** |
+| Generator lag, p99.9; max | 6 ms; 26 ms | 20 ms at p99.9 |
+
+A restore time includes any tunnel that the user enters before it is served.
+
+### Other scenarios
+
+These are single runs of `59cd28f` with seed 7401, unless a row says otherwise. In a contended run, the virtual CPUs waited over 100 s for their host.
+
+| Scenario | Availability | Result |
+|---|---|---|
+| `zanthe-faults-lossy`, contended | 99.9932% | **Invalid:** generator lag 45 ms. No violation. Restores take up to 497 ms, best effort 918 ms. 399 Gbit/s, 17.1 cores |
+| `plane-failure` | 99.9964% | Passed. Restores take up to 279 ms, best effort 379 ms |
+| `setting-storm`, contended | 99.9992% | **Invalid:** generator lag 27 ms. No violation. Restores take up to 169 ms, best effort 328 ms. 8,183 users are refused |
+| `overload` | 99.9992% | Passed. 251,599 users are refused. Restores take up to 172 ms, best effort 272 ms |
+| `reconnect-flood` | 99.9997% | Passed |
+| `double-grant`, seeds 9102 and 9103 at `18837be` | not noted | **Failed.** The first had one `slow_restore`, `displaced_minimum` and `leaked_lease` each, and the second one `displaced_minimum`, all at the end of the arrivals. No block is granted twice |
+| `correlated-failures` for 66 s on 24 cores, seeds 9301 to 9303, [a later version](node-cost.md#peaks) | 99.66 to 99.67% | **Invalid and failed:** generator lag 46 to 60 ms, a [known limit](overload.md#limits-under-a-shortage). 1,417 to 11,927 `slow_restore`, 353 to 560 `unadopted_claim`, 0 to 16 `displaced_minimum`. Restores take up to 1.0 s, best effort 2.2 s |
+
+### Not remeasured
+
+These runs precede the interference model, and had no violation.
+
+| Scenario | Commit; seeds | Availability | Result |
+|---|---|---|---|
+| `zanthe` | `bcfdd5b`; 31 | 99.9987% | Longest unplanned restore 175 ms, best effort 275 ms. Longest answer 1.09 s. 9.8 cores, of which controllers 1.35; 5.7 GiB |
+| `zanthe-faults-dedicated` | `94bcef7`; 52 | 99.9998% | Restore of a minimum p99.9 0 ms, max 352 ms. It refuses 7,012 users, where shared protection refuses none. It costs 1.3% of the traffic, and the 5th-percentile rate falls to 132 kbit/s |
+| `controllers-down` | `bcfdd5b`; 31 | 99.9989% | No admission is lost. **Invalid:** generator lag 26 ms. Seeds 11 to 13 at `de97f41` were valid, with 13 to 20 ms and 99.9988% or more |
+
+The [journal](five-nines.md) has the cost of shared copies.
+In `zanthe` at `9b2371c` or earlier, plans are 1.9 MB/s in total, or 100 bytes/s per beam. A relay path carries 4.7 kB/s per
+access node, both directions together. `simulate` takes 41 s for its 80 s, with the check, and `check` alone 6.8 s.
+
+### Components
+
+[testing.md](../docs/testing.md#benchmarks) has the commands. The scheduler rows are three runs of `scheduler_benchmark --seconds 15`,
+with all 2 million users on one core: seed 24 for speed, and seeds 21 to 23 for quality. They precede `248639c`.
+The customer row is three runs of `cee5fbd`, the failover row is from `de97f41`, and the last two rows are from `9b2371c` or earlier.
+
+| Measure | Result | Target |
+|---|---|---|
+| 100,000 named customers through the Python client, seeds 7301 to 7303 | durable in 7.1 to 7.7 s, all admitted in 8.3 to 9.0 s | 10 s |
+| Failover over 100 kills with 5,000 users, p99, on a busy machine | 521 ms; tuned etcd 2,249 ms | 1 s, and half of etcd |
+| Scheduler: 5% changed, p99 | 43 to 53 ms | 25 ms, **missed** |
+| Scheduler: cold start | 787 to 907 ms | 100 ms, **missed** |
+| Scheduler: storm of 40,000, median | 11 to 13 ms | 5 ms, **missed** |
+| Geometric mean rate below the dual bound | `price` 2.01%, with one link 2.07%; `greedy` 2.13%; `max-snr` 4.25% | 0.5%, **missed** |
+| Minimums admitted in 300 random overloads, over the optimum | mean 89%, from 72 to 99.5% | 80%, **missed** in 24 |
+| Durable admissions in one region, `admission-burst.toml` | [205,000 to 311,000/s](../docs/scaling.md#hot-regions); longest answer 2.3 s | 500,000/s, **missed** |
+| Memory with 500,000 users, over 30 minutes | 1,570 to 1,748 MiB; 0.7% in the last 10 minutes | flat |
+
+[journal/association.md](association.md) compares the policies, and
+[journal/restore-mechanisms.md](restore-mechanisms.md) gives each restore mechanism's gain and cost.
+
+## Against 701d347 and the first working version
+
+`zanthe-faults`, alternately, three runs of each commit on an idle 32-core AMD EPYC. ea50cac is judged by its own, weaker checker, and has no interference model.
+
+| Measure | 701d347 | 1155d8a1 | ea50cac | 239f9ed0 |
+|---|---|---|---|---|
+| Seeds | 40401 to 40403 | The same | 40501 to 40503 | The same |
+| Violations | 0 | 0 | 7; 1; 0 `slow_restore` | 0 |
+| Lost epochs per million | 49.7; 53.0; 53.4 | 8.9; 8.8; 8.6 | 450; 465; 464 | 8.5; 9.9; 8.7 |
+| Gbit/s | 408.2 to 408.8 | 402.3 to 402.7 | 418.2 to 419.0 | 401.8 to 402.5 |
+| Cores | 11.1 to 11.6 | 9.4 to 9.6 | 13.2 to 14.0 | 9.4 to 9.6 |
+| MiB | 7,046 to 7,112 | 6,147 to 6,190 | 5,832 to 5,859 | 6,149 to 6,217 |
+| Late users in the largest storm after a failure | 0; 27; 0 | 33; 72; 108 | | 102; 2,360; 0 |
+
+Against 701d347, the worst tile rose from 99.86 to 99.88% to 99.97%. The 5th-percentile rate fell from 175 to 150 kbit/s, and link changes rose from 0.54 to 0.58.
+Against ea50cac, the longest restore of a minimum fell from 655 to 252 ms, and from 1,222 to 134 ms with a controller's fault. The slowest failover fell from 927 to 553 ms, and planning p99 from 24 to 12 ms.
+The median answer rose from 0.2 to 0.32 s, and the slowest from 1.4 to 1.9 s.
+
+## Other shipped scenarios at c8d99eb3
+
+| Scenario | Seeds | Result |
+|---|---|---|
+| `reconnect-flood`, `overload`, `zanthe-peak` | 40201 to 40203, idle machine | All nine valid, with no violation |
+| `zanthe-backhaul` | The same | Valid, with 31, 0 and 17 `displaced_minimum`; those that were read followed the loss of a zone. 99.9895 to 99.9899%, and 88.6 to 89.0% of the bound. [Since fixed](floor-leases.md) |
+| `setting-storm`; `double-grant` | 40101, on 26 cores of a shared machine | Valid; invalid by a lag of 27 ms. No violation in either |
+| `bent-pipe`, `oneweb`, `starlink`, `iridium`, `ferries`, `cruise`, `fleet`, `monsoon` | 40301, on 2 cores | All valid, with no violation |
