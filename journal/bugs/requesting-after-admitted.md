@@ -14,3 +14,8 @@ The missing invariant is that a current answer shows only what every later curre
 **What remains.** After that stale answer, one without the host, or from a host that has just restarted, can still show `requesting`, and a response can show a change of terms as pending. No answer that is not stale shows an admission that the registry lacks.
 
 **Test.** `AcknowledgementThatTheRegistryLacksStaysShownAndIsMarkedAsStale`.
+
+**Further triggers**, which `known_issues/test_registry_seeds.py` stores. In both, the earlier answer was marked as stale.
+
+- Seed 7000045: after a handover, the new instance lacks the acknowledgement that the previous one had shown.
+- Seed 7000381: the registry starts the next generation for queued terms before it has the decision, and the acknowledgement of the earlier generation no longer counts.

@@ -18,6 +18,13 @@ const char* get_state_name(const wire::Customer& row) {
   return row.has_desired_terms() ? released_state : inactive_state;
 }
 
+/// Requires that `snapshot` has its terms.
+void set_clamped_demand(DuplexRate demand, wire::UserSnapshot& snapshot) {
+  demand = to_service_terms(snapshot.terms()).get_rates().clamp_rate(demand);
+  snapshot.set_demand_bps(demand.downlink_bps);
+  snapshot.set_uplink_demand_bps(demand.uplink_bps);
+}
+
 }  // namespace
 
 wire::UserSnapshot describe_absent_user(std::uint32_t user, Time now) {
@@ -48,12 +55,8 @@ wire::UserSnapshot describe_row(const wire::Customer& row, Time now) {
                             to_service_terms(row.desired_terms()) != terms));
   snapshot.set_change_refusal(row.change_refusal());
   if (row.decision().has_bottleneck()) *snapshot.mutable_bottleneck() = row.decision().bottleneck();
-  if (row.requests_admission()) {
-    const DuplexRate demand =
-        terms.get_rates().clamp_rate({row.demand_bps(), row.uplink_demand_bps()});
-    snapshot.set_demand_bps(demand.downlink_bps);
-    snapshot.set_uplink_demand_bps(demand.uplink_bps);
-  }
+  if (row.requests_admission())
+    set_clamped_demand({row.demand_bps(), row.uplink_demand_bps()}, snapshot);
   return snapshot;
 }
 
@@ -74,6 +77,11 @@ void add_live_state(const wire::UserSnapshot& live, wire::UserSnapshot& snapshot
     snapshot.set_state(admitted_state);
     snapshot.set_is_changing(!are_terms_equal(snapshot.terms(), live.terms()));
     *snapshot.mutable_terms() = live.terms();
+    // Absent if no other terms are queued, or if the registry has an earlier version.
+    if (snapshot.has_unclamped_demand_bps()) {
+      set_clamped_demand({snapshot.unclamped_demand_bps(), snapshot.unclamped_uplink_demand_bps()},
+                         snapshot);
+    }
     snapshot.set_is_stale(true);
   }
   if (snapshot.state() != admitted_state ||

@@ -267,8 +267,14 @@ HostAnswer QueryService::describe_outcome(const std::string& name, Outcome outco
 wire::UserSnapshot QueryService::describe_user(UserId user) const {
   const std::optional<wire::Customer> row = environment_.find_row(user);
   const Time now = environment_.get_time();
-  return row ? customer::describe_row(*row, now)
-             : customer::describe_absent_user(to_index(user), now);
+  if (!row) return customer::describe_absent_user(to_index(user), now);
+  wire::UserSnapshot snapshot = customer::describe_row(*row, now);
+  // `add_live_state` can replace the queued terms with those that the region has acknowledged.
+  if (snapshot.state() == customer::requesting_state && row->has_queued_request()) {
+    snapshot.set_unclamped_demand_bps(row->demand_bps());
+    snapshot.set_unclamped_uplink_demand_bps(row->uplink_demand_bps());
+  }
+  return snapshot;
 }
 
 HostAnswer QueryService::read_rows(const wire::HostQuery& query) const {

@@ -105,6 +105,18 @@ TEST_F(RegistryOutageTest, AcknowledgementThatTheRegistryLacksStaysShownAndIsMar
   expect_admission(read_terminal(user).snapshots(0), /*is_stale=*/false);
 }
 
+TEST_F(RegistryOutageTest, AcknowledgedTermsClampTheDemandOfAStaleResponse) {
+  const std::uint32_t user = admit_without_registry();
+  for (const std::uint32_t demand_bps : {0, 150'000, 300'000}) {
+    wire::TerminalChange change = make_request(200'000);
+    change.set_demand_bps(demand_bps);
+    const wire::UserSnapshot response = change_terminal(user, {change});
+    ASSERT_TRUE(response.is_stale());
+    EXPECT_EQ(response.terms().min_rate_bps(), 100'000);
+    EXPECT_EQ(response.demand_bps(), std::max(demand_bps, 100'000U));
+  }
+}
+
 // See journal/bugs/requesting-after-admitted.md.
 TEST_F(RegistryOutageTest, KnownIssueSilentOrRestartedHostShowsRequestingAfterAdmitted) {
   const std::uint32_t user = admit_without_registry();

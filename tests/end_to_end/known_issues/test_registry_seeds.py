@@ -13,7 +13,7 @@ SEEDS = {
     "outage-exceeds-5-seconds": ("FailedMachines", 7000181),
     "displacement-at-a-takeover": ("FailedMachines", 7000294),
     "admitted-customer-shows-as-requesting": ("OverlappingFaults", 7000045),
-    "stale-answer-has-the-demand-of-later-terms": ("OverlappingFaults", 7000381),
+    "requesting-with-a-later-generation": ("OverlappingFaults", 7000381),
 }
 
 
