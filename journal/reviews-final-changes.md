@@ -61,3 +61,8 @@ The three constellations were simulated once each, without a violation. They sho
 | Needs full size or real time | Best-effort waits after a pause of all satellites; the size limits, except the hot region; the latencies of lookups and first reads |
 | Needs several machines or a frozen disk | A hanging disk; `apply` beside a silent machine or after a loss of the quorum; a backup's original; an enrolment that `recover` lost; false violations after lost logs or a freeze |
 | Not written | Long waits in an overfull port on short CPUs; slow first responses under few satellites; the memory of deleted customers; a second crossing of a tile's edge after a restart; bits that gateways drop; records of `run --host`; an outside host's stated demand; overadmission in rain; unchecked segments after a crash; a replaced machine without terminals; the checkers' disagreement |
+
+## A test that timed a loss too late
+
+`test_outage_of_a_lost_machine_is_reported` failed once under load. The standby had taken over at 5.5 s, and the reported outage ended at 5.6 s. The test read the time of the loss from `status` afterwards, as 7.4 s,
+and allowed 1 s for that command's wait for dead nodes. It now reads the time before the kill too, and requires that the outage ends after that time, with no allowance.

@@ -59,7 +59,9 @@ def test_outage_of_a_lost_machine_is_reported(program, tmp_path):
         survivor, ship = (admit_minimum(edge.connect_client(), index) for index in range(2))
         edge.wait_until_healthy(USER_COUNT + 2)
         wait_for_duration(edge, 1)
+        before_loss_s = edge.get_status()["time_s"]
         remote.kill_launcher()
+        # `status` waits for the dead nodes, so this time can follow the takeover.
         loss_s = edge.get_status()["time_s"]
         shutil.rmtree(remote.directory)
         wait_until(lambda: edge.get_status()["users"]["minimums_served"] == MINIMUM_COUNT // 2 + 2)
@@ -89,7 +91,7 @@ def test_outage_of_a_lost_machine_is_reported(program, tmp_path):
                    for _, start_s, end_s in outages) == MINIMUM_COUNT // 2
         # A standby has served the customer since its takeover.
         [(start_s, end_s)] = [times for user, *times in outages if user == ship]
-        assert start_s <= loss_s <= end_s + 1 and end_s <= takeover_s + 0.1
+        assert start_s <= loss_s and before_loss_s < end_s <= takeover_s + 0.1
         assert any("was replaced" in gap
                    for gap in read_verdict(edge, *directories)["recording_gaps"])
         read_verdict(edge, *directories, "--at", loss_s + 1)
