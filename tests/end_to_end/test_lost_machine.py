@@ -3,8 +3,10 @@
 import contextlib
 import csv
 import json
+import re
 import shutil
 import time
+from datetime import datetime
 
 from lasting_cluster import SUBNET, USER_COUNT, open_machines, start_hosts, write_scenario
 from process_cluster import wait_until
@@ -36,6 +38,16 @@ def export_unknown_outages(cluster, *arguments):
             if row["cause"] == "no_history"], result.stderr
 
 
+def read_takeover_time_s(cluster):
+    """Returns the cluster time at which the machine's only standby first served."""
+    [path] = cluster.directory.glob("logs/terminal-host-*-standby-*.log")
+    log = path.read_text()
+    start = re.search(r"^\[(.*?)\].* started at (\S+) s", log, re.MULTILINE)
+    takeover = re.search(r"^\[(.*?)\].* serving under assignment", log, re.MULTILINE)
+    delay = datetime.fromisoformat(takeover[1]) - datetime.fromisoformat(start[1])
+    return float(start[2]) + delay.total_seconds()
+
+
 def read_verdict(cluster, *directories):
     """On busy cores, a missed deadline can outrank the missing history."""
     result = cluster.run_program("check", "--json", *directories, expected_statuses=(1, 3))
@@ -59,7 +71,6 @@ def test_outage_of_a_lost_machine_is_reported(program, tmp_path):
         survivor, ship = (admit_minimum(edge.connect_client(), index) for index in range(2))
         edge.wait_until_healthy(USER_COUNT + 2)
         wait_for_duration(edge, 1)
-        before_loss_s = edge.get_status()["time_s"]
         remote.kill_launcher()
         # `status` waits for the dead nodes, so this time can follow the takeover.
         loss_s = edge.get_status()["time_s"]
@@ -91,7 +102,9 @@ def test_outage_of_a_lost_machine_is_reported(program, tmp_path):
                    for _, start_s, end_s in outages) == MINIMUM_COUNT // 2
         # A standby has served the customer since its takeover.
         [(start_s, end_s)] = [times for user, *times in outages if user == ship]
-        assert start_s <= loss_s and before_loss_s < end_s <= takeover_s + 0.1
+        assert start_s <= loss_s and end_s <= takeover_s + 0.1
+        # The outage ends with the epoch in which the standby starts to serve.
+        assert -0.1 <= end_s - read_takeover_time_s(edge) <= 0.2
         assert any("was replaced" in gap
                    for gap in read_verdict(edge, *directories)["recording_gaps"])
         read_verdict(edge, *directories, "--at", loss_s + 1)
