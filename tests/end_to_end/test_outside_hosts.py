@@ -70,10 +70,12 @@ def test_example_follows_a_takeover_and_loses_a_replaced_key(example, machines):
               if (machine.directory / f"logs/terminal-host-{host}.log").exists()]
     client = next(machine for machine in machines.values() if machine != lost).connect_client()
     with start_program(example, path) as outside:
-        outside.wait_for_service()
+        served_epoch = outside.wait_for_service()
         lost.kill_launcher()
         shutil.rmtree(lost.directory)
-        wait_until(lambda: list(outside.read_epochs().values())[-1][0] == 0)
+        # The takeover can have ended the outage already.
+        wait_until(lambda: any(epoch > served_epoch and rate == 0
+                               for epoch, (rate, _) in outside.read_epochs().items()))
         outside.wait_for_service()
 
         client.enrol_outside_host(enrolment["address"], path.with_name("new.json"), host)
