@@ -209,3 +209,14 @@ The median answer rose from 0.2 to 0.32 s, and the slowest from 1.4 to 1.9 s.
 | `zanthe-backhaul` | The same | Valid, with 31, 0 and 17 `displaced_minimum`; those that were read followed the loss of a zone. 99.9895 to 99.9899%, and 88.6 to 89.0% of the bound. [Since fixed](floor-leases.md) |
 | `setting-storm`; `double-grant` | 40101, on 26 cores of a shared machine | Valid; invalid by a lag of 27 ms. No violation in either |
 | `bent-pipe`, `oneweb`, `starlink`, `iridium`, `ferries`, `cruise`, `fleet`, `monsoon` | 40301, on 2 cores | All valid, with no violation |
+
+## Later runs on an idle machine
+
+The worst tile of 239f9ed0 above had 99.974, 99.979 and 99.938%. The wait is the time that the virtual CPUs waited for their host.
+
+| Scenario | Commit; seeds | Wait | Result |
+|---|---|---|---|
+| `double-grant` | 15c33233; 40601 to 40603 | 55 to 102 s | No violation. The first is invalid by a lag of 20.6 ms. Planning p99 62, 40 and 56 ms. 1,655 to 1,727 users late at settings |
+| `zanthe-backhaul` | The same | 3 to 145 s | Valid, no violation. 99.9901 to 99.9905% in both directions. Seed 40603 has a maximum of 45 s in `backhaul.restore_ms`, whose p99.9 is 0; not traced |
+| `zanthe` | 40d0e097; 40901 to 40903 | 118 to 229 s | Valid, no violation |
+| `correlated-failures`, whole, on 24 cores | The same | 116, 6 and 4 s | Invalid by lags of 53 to 66 ms. 101,004, 19,811 and 21,091 `slow_restore`. The earlier 1,417 to 11,927 were shorter runs with a cache that was not merged |

@@ -66,3 +66,5 @@ The three constellations were simulated once each, without a violation. They sho
 
 `test_outage_of_a_lost_machine_is_reported` failed once under load. The standby had taken over at 5.5 s, and the reported outage ended at 5.6 s. The test read the time of the loss from `status` afterwards, as 7.4 s,
 and allowed 1 s for that command's wait for dead nodes. A first replacement only required an end after a reading before the kill, which a review found weaker. The end must now match the takeover in the standby's log.
+
+`test_example_follows_a_takeover_and_loses_a_replaced_key` had the same flaw: it looked for the outage only in the newest epoch, after a takeover had ended it. It now looks in all epochs since the last served one.
