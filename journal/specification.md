@@ -39,7 +39,7 @@ The phase therefore lists the *obsolete* keys, and a key can sign only after a v
 
 - A manifest that is appended in time can commit late, if the registry loses its quorum at that moment. The update then takes effect without its lead.
 - A layout change that region 0 had committed under an earlier format, and that no launcher had stored, is dropped by the upgrade. No command had confirmed it.
-- The search has no joins, no retirements and no diverged caches. End-to-end tests cover those.
+- The search has no diverged caches, and no first join of a machine. End-to-end tests cover those.
 
 ## Measurements
 
@@ -63,7 +63,7 @@ replace theirs at the same time. `test_old_replica_runs_until_its_successor_is_a
 
 ### A change
 
-1. A command on any machine proposes a new value of one part, on the condition that the versions it has read are current.
+1. A command on any machine proposes a new value of one part, on the condition that the network and the layout that it has read are current. After a conflict it computes the change again; see the [list of proposals](bugs/apply-beside-retirement-grants-twice.md).
 2. The registry's leader commits the value in chunks, and then a manifest, which gives it the next *version*. It appends no manifest after the
    proposal's deadline, which for `apply` is 15 s before its epoch.
 3. Every launcher reports its status five times a second, through its API agent, and downloads the parts that are newer. It also compares its cache with

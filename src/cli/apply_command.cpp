@@ -6,6 +6,7 @@
 #include "operations/change_check.hpp"
 #include "operations/network_update.hpp"
 #include "operations/shortfalls.hpp"
+#include "runtime/service/change_conflict.hpp"
 #include "runtime/service/element_catalog.hpp"
 #include "scenario/network_update.hpp"
 #include "scenario/utc_time.hpp"
@@ -85,12 +86,16 @@ Json check_update(const ApplyArguments& arguments, const operations::ClusterClie
   Scenario updated = scenario;
   const NetworkChanges changes = update_scenario(updated, network, update, now);
   const Network next = Deployment(std::move(updated)).network;
-  if (next.satellites == network.satellites && next.cells == network.cells) return Json::array();
+  if (std::tie(next.satellites, next.cells, next.gateways) ==
+      std::tie(network.satellites, network.cells, network.gateways))
+    return Json::array();
 
   const Epoch epoch = update.first_epoch + settling_epochs;
   const operations::ClusterMinimums sold = operations::read_minimums(client, deployment, epoch);
+  const bool removes_paths = !update.retired_nodes.empty() || !changes.moved_gateways.empty() ||
+                             (!update.shell_file.empty() && !changes.updated_satellites.empty());
   for (const std::string& problem : sold.problems) {
-    if (!arguments.is_forced && !update.retired_nodes.empty())
+    if (!arguments.is_forced && removes_paths)
       throw InputError(problem + "; repeat the command, or use --force");
     fmt::print(stderr, "warning: {}\n", problem);
   }
@@ -144,14 +149,9 @@ void print_changes(const ApplyArguments& arguments, Epoch epoch, const NetworkCh
                   summarize_skipped_records(changes.skipped_records, skipped_example_count)));
 }
 
-void run_apply(const ApplyArguments& arguments) {
+/// Returns false, without effect, if another change of the cluster commits first.
+bool try_apply(const ApplyArguments& arguments, const operations::ClusterClient& client) {
   NetworkUpdate update = arguments.update;
-  if (update.element_files.empty() && update.shell_file.empty() && update.cell_file.empty() &&
-      update.gateway_file.empty() && update.retired_nodes.empty()) {
-    throw InputError("expected --elements, --shells, --cells, --gateways or --retire");
-  }
-  operations::ClusterClient client = arguments.make_client();
-  client.lock_operations();
   operations::wait_for_current_network(client);
   Scenario scenario = client.read_scenario();
   const Deployment deployment(scenario);
@@ -166,11 +166,26 @@ void run_apply(const ApplyArguments& arguments) {
     update.first_epoch = choose_epoch(arguments, scenario.run.start, now);
     changes = update_scenario(scenario, network, update, now);
   }
-  operations::update_network(
+  const bool is_committed = operations::try_update_network(
       client, scenario,
       scenario.revision != network.revision ? std::optional(update.first_epoch) : std::nullopt,
       runtime::encode_element_files(changes->element_files));
-  print_changes(arguments, update.first_epoch, *changes, losses);
+  if (is_committed) print_changes(arguments, update.first_epoch, *changes, losses);
+  return is_committed;
+}
+
+void run_apply(const ApplyArguments& arguments) {
+  const NetworkUpdate& update = arguments.update;
+  if (update.element_files.empty() && update.shell_file.empty() && update.cell_file.empty() &&
+      update.gateway_file.empty() && update.retired_nodes.empty()) {
+    throw InputError("expected --elements, --shells, --cells, --gateways or --retire");
+  }
+  operations::ClusterClient client = arguments.make_client();
+  client.lock_operations();
+  client.wait_for([&]() -> std::optional<std::string> {
+    if (try_apply(arguments, client)) return std::nullopt;
+    return runtime::conflict_message;
+  });
 }
 
 }  // namespace

@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "core/errors.hpp"
+#include "runtime/service/change_conflict.hpp"
 #include "runtime/service/operator_socket.hpp"
 #include "scenario/network_update.hpp"
 
@@ -32,13 +34,18 @@ void wait_for_current_network(const ClusterClient& client) {
   wait_for_rollout(client, /*waits_for_hosts=*/false);
 }
 
-void update_network(const ClusterClient& client, const Scenario& scenario,
-                    std::optional<Epoch> first_epoch, const std::string& element_files) {
-  runtime::send_operator_request(client.get_directory(),
-                                 {{"command", "update_network"},
-                                  {"epoch", first_epoch.value_or(0)},
-                                  {"element_files", element_files},
-                                  {"scenario", serialize_scenario(scenario)}});
+bool try_update_network(const ClusterClient& client, const Scenario& scenario,
+                        std::optional<Epoch> first_epoch, const std::string& element_files) {
+  try {
+    runtime::send_operator_request(client.get_directory(),
+                                   {{"command", "update_network"},
+                                    {"epoch", first_epoch.value_or(0)},
+                                    {"element_files", element_files},
+                                    {"scenario", serialize_scenario(scenario)}});
+  } catch (const InputError& error) {
+    if (std::string_view(error.what()) == runtime::conflict_message) return false;
+    throw;
+  }
   const json rollout = wait_for_rollout(client, /*waits_for_hosts=*/true);
   for (const std::string host : rollout.at("silent_hosts"))
     fmt::print(stderr, "warning: host {} does not answer, and gets the change on its return\n",
@@ -47,7 +54,7 @@ void update_network(const ClusterClient& client, const Scenario& scenario,
     throw std::runtime_error(
         "the change is in force but not stored on this machine, whose launcher retries: " + error);
   }
-  if (!first_epoch) return;
+  if (!first_epoch) return true;
   const Duration lead = get_epoch_start(*first_epoch) - from_seconds(rollout.at("reload_time_s"));
   if (lead < orbit_cache_horizon) {
     throw std::runtime_error(
@@ -55,6 +62,7 @@ void update_network(const ClusterClient& client, const Scenario& scenario,
                     "epoch; handovers near it can be late",
                     to_seconds(lead)));
   }
+  return true;
 }
 
 }  // namespace skylease::operations

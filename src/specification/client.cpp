@@ -11,6 +11,10 @@ constexpr Duration import_timeout = 60s;
 
 }  // namespace
 
+Versions get_base_versions(const Scenario& scenario) {
+  return {scenario.network_version, scenario.layout_version};
+}
+
 const wire::ClusterStatus* Client::find_cluster_status(Time now) const {
   return now - contact_timeout < cluster_status_time_ ? &cluster_status_ : nullptr;
 }
@@ -35,7 +39,8 @@ void Client::handle_status(const wire::ClusterStatus& status, Time time) {
   const Versions versions = decode_versions(status.versions());
   const auto is_import = [](const Upload& upload) { return upload.imported_version > 0; };
   if (status.requests_import() && std::ranges::none_of(uploads_, is_import)) {
-    for (const PartKind kind : part_kinds) {
+    // With an older layout, the added nodes of a network would start on other machines.
+    for (const PartKind kind : {layout_part, network_part, keys_part}) {
       const wire::SpecificationPart& part = parts_[kind];
       if (part.version() <= versions[kind]) continue;
       uploads_.push_back(

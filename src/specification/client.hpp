@@ -31,6 +31,10 @@ struct Proposal {
   std::function<void(ProposalResult)> handler;
 };
 
+/// Returns the base of a proposal that was computed from `scenario`. The network and the layout
+/// together determine the machine of each node, so a change of either depends on both.
+Versions get_base_versions(const Scenario& scenario);
+
 /// Caches the newest committed parts that it has seen, from the registry or from another cache.
 class Client {
  public:

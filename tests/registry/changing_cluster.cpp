@@ -18,7 +18,7 @@ using Operation = FaultCommand::Operation;
 constexpr Duration reply_interval = 10ms;
 
 /// Machine 0 has the access nodes and terminal hosts, and three or five others the replicas.
-Deployment draw_deployment(Random& random) {
+Deployment draw_deployment(Random& random, bool has_joined_host) {
   std::string gateways;
   std::string hosts =
       "{ name = 'edge', address = '127.0.0.1', roles = ['access_node', 'terminal_host'] },";
@@ -41,15 +41,20 @@ run = { duration_s = 200 }
 )");
   scenario.run.seed = random.draw_bits() >> 2;
   set_customer_host_count(scenario, 1);
+  if (has_joined_host) {
+    Network network = Deployment(scenario).network;
+    append_layout_change(make_join_change({"joined", "127.0.2.1", {Role::access_node}}), scenario,
+                         network);
+  }
   assign_initial_versions(scenario);
   return Deployment(std::move(scenario));
 }
 
 }  // namespace
 
-ChangingCluster::ChangingCluster(Random& random)
+ChangingCluster::ChangingCluster(Random& random, bool has_joined_host)
     : random_(random),
-      newest_(draw_deployment(random)),
+      newest_(draw_deployment(random, has_joined_host)),
       machines_(newest_.scenario.hosts.size()),
       cluster_({newest_.network, std::bind_front(&ChangingCluster::create_node, this),
                 newest_.scenario.run.seed},

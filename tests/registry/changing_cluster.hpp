@@ -31,7 +31,8 @@ struct VirtualMachine {
 /// A simulated cluster whose machines each follow the specification from their own cache.
 class ChangingCluster {
  public:
-  explicit ChangingCluster(Random& random);
+  /// With `has_joined_host`, the last machine has joined for access nodes.
+  ChangingCluster(Random& random, bool has_joined_host);
 
   Time get_time() const { return cluster_.get_time(); }
   /// Runs for one `status_interval`, in which each launcher takes one step.

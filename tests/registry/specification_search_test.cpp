@@ -6,9 +6,11 @@
 
 #include "controller/controller.hpp"
 #include "core/errors.hpp"
+#include "deployment/nodes.hpp"
 #include "registry/changing_cluster.hpp"
 #include "registry/registry_node.hpp"
 #include "registry/search_seeds.hpp"
+#include "scenario/host_placement.hpp"
 #include "specification/layout_policy.hpp"
 
 namespace skylease {
@@ -28,6 +30,9 @@ class SpecificationSearchTest : public testing::TestWithParam<int> {
     ProposalResult result = ProposalResult::unknown;
   };
 
+  explicit SpecificationSearchTest(bool has_joined_host = false)
+      : cluster(random, has_joined_host) {}
+
   Duration draw_duration(double min_s, double max_s) {
     return from_seconds(random.draw_uniform(min_s, max_s));
   }
@@ -35,8 +40,7 @@ class SpecificationSearchTest : public testing::TestWithParam<int> {
 
   void propose_value(VirtualMachine& machine, PartKind kind, std::string value,
                      std::function<bool(const Scenario&)> is_applied) {
-    const Versions base{machine.scenario.network_version,
-                        kind == layout_part ? machine.scenario.layout_version : 0};
+    const Versions base = get_base_versions(machine.scenario);
     Command& command = commands.emplace_back(Command{std::move(is_applied)});
     machine.client->propose_value({random.draw_bits(), kind, std::move(value), base,
                                    cluster.get_time() + draw_duration(0.3, 5),
@@ -60,8 +64,7 @@ class SpecificationSearchTest : public testing::TestWithParam<int> {
   }
 
   void start_layout_change(VirtualMachine& machine) {
-    Scenario scenario = machine.scenario;
-    Network network = machine.network;
+    const Network& network = machine.network;
     const std::size_t region = random.draw_index(network.regions.size());
     // The time makes the change unique, and so does the unused address in a split.
     LayoutChange change{.at = cluster.get_time() - Duration(commands.size())};
@@ -76,6 +79,12 @@ class SpecificationSearchTest : public testing::TestWithParam<int> {
     } else {
       return;
     }
+    propose_layout_change(machine, change);
+  }
+
+  void propose_layout_change(VirtualMachine& machine, const LayoutChange& change) {
+    Scenario scenario = machine.scenario;
+    Network network = machine.network;
     try {
       append_layout_change(change, scenario, network);
     } catch (const InputError&) {
@@ -179,6 +188,17 @@ class SpecificationSearchTest : public testing::TestWithParam<int> {
     }
   }
 
+  /// All machines place a node on the same one, so that none runs twice or nowhere.
+  void check_placement() const {
+    for (const VirtualMachine& machine : machines) {
+      for (const NodeAddress node : list_all_nodes(machine.network)) {
+        ASSERT_EQ(find_node_host(machine.scenario, machine.network, node),
+                  cluster.get_newest().get_host_index(node))
+            << get_node_name(machine.network, node);
+      }
+    }
+  }
+
   void check_keys() const {
     for (const VirtualMachine& sender : machines) {
       for (const VirtualMachine& receiver : machines)
@@ -246,6 +266,7 @@ class SpecificationSearchTest : public testing::TestWithParam<int> {
           machine.disk.keys.begin_rotation(key_file, key_file);
       }
       ASSERT_NO_FATAL_FAILURE(check_single_history());
+      ASSERT_NO_FATAL_FAILURE(check_placement());
       ASSERT_NO_FATAL_FAILURE(check_keys());
       check_acknowledgements();
     }
@@ -277,7 +298,7 @@ class SpecificationSearchTest : public testing::TestWithParam<int> {
   }
 
   Random random{static_cast<std::uint64_t>(GetParam())};
-  ChangingCluster cluster{random};
+  ChangingCluster cluster;
   std::deque<VirtualMachine>& machines = cluster.get_machines();
   Parts first_parts = machines[0].disk.parts;
   std::vector<Parts> backup_parts{machines.size(), first_parts};
@@ -323,6 +344,47 @@ TEST_P(SpecificationSearchTest, RestoredRegistryImportsTheNewestCache) {
   });
 }
 
+class OverlappingCommandSearchTest : public SpecificationSearchTest {
+ protected:
+  OverlappingCommandSearchTest() : SpecificationSearchTest(/*has_joined_host=*/true) {}
+
+  /// Retires the joined machine, or joins it again.
+  void start_host_change(VirtualMachine& machine) {
+    HostSpec host = machine.scenario.hosts.back();
+    host.roles = {Role::controller, Role::access_node};
+    LayoutChange change =
+        is_retired(host, machine.scenario.changes)
+            ? make_join_change(host)
+            : LayoutChange{.action = LayoutAction::retire_host, .host = host.name};
+    change.at = cluster.get_time() - Duration(commands.size());
+    change.network_revision = machine.scenario.revision;
+    propose_layout_change(machine, change);
+  }
+
+  void replace_disks(std::size_t index) {
+    if (index == 0 || !repairs.empty() || !can_lose_disks(index)) return;
+    lose_disks(index);
+    repairs[index] = cluster.get_time();
+  }
+
+  void start_command(std::size_t index) {
+    VirtualMachine& machine = machines[index];
+    if (!machine.client) return;
+    const double choice = random.draw_uniform(0, 1);
+    if (choice < 0.4) return start_apply(machine);
+    if (choice < 0.8) return start_host_change(machine);
+    choice < 0.9 ? start_layout_change(machine) : replace_disks(index);
+  }
+};
+
+TEST_P(OverlappingCommandSearchTest, PairsOfCommandsPlaceEachNodeOnce) {
+  run_search([this] {
+    for (int count = 0; count < 2; ++count) start_command(random.draw_index(machines.size()));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OverlappingCommandSearchTest, list_search_seeds(),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seeds, SpecificationSearchTest, list_search_seeds(),
                          testing::PrintToStringParamName());
 

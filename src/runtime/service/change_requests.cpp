@@ -6,6 +6,7 @@
 
 #include "core/errors.hpp"
 #include "deployment/nodes.hpp"
+#include "runtime/service/change_conflict.hpp"
 #include "runtime/service/element_catalog.hpp"
 #include "scenario/host_placement.hpp"
 #include "scenario/network_update.hpp"
@@ -27,7 +28,7 @@ Json describe_result(ProposalResult result) {
     case ProposalResult::committed:
       return {};
     case ProposalResult::conflict:
-      throw InputError("another `apply` came first, so this one has no effect; repeat it");
+      throw InputError(conflict_message);
     case ProposalResult::expired:
       throw std::runtime_error(
           "the registry has not taken the change in time for its epoch, so it has no effect");
@@ -94,7 +95,7 @@ void ChangeRequests::update_network(const Json& request, const OperatorSocket::R
   }
   check_added_nodes(next, environment_.setup);
   client.propose_value({generate_seed(), network_part, encode_network(updated, next_catalog),
-                        Versions{present.version()}, deadline, [respond](ProposalResult result) {
+                        get_base_versions(updated), deadline, [respond](ProposalResult result) {
                           respond([&] { return describe_result(result); });
                         }});
 }
@@ -180,6 +181,7 @@ Json ChangeRequests::prepare_layout_change(const Json& request) {
     std::ranges::move(list_colocation_risks(scenario, next, index), std::back_inserter(risks));
   return {{"warnings", risks},
           {"index", scenario.changes.size()},
+          {"network_version", scenario.network_version},
           {"change", serialize_layout_change(change)},
           {"added_replicas", replicas}};
 }
@@ -193,16 +195,13 @@ Json ChangeRequests::propose_layout_change(const Json& request) {
     return scenario.changes[index] == change ? "applied" : "overtaken";
   if (index > scenario.changes.size()) return "overtaken";
   if (is_layout_proposed_ || !reporter_.find_cluster_status()) return "pending";
-  // The nodes of an `apply` since then would move to another machine.
-  if (!change.host.empty() && change.network_revision != scenario.revision) return "overtaken";
+  if (request.at("network_version") != scenario.network_version) return "overtaken";
   Scenario updated = scenario;
   Network network = environment_.deployment.network;
   append_layout_change(change, updated, network);
   is_layout_proposed_ = true;
-  reporter_.get_client().propose_value({generate_seed(),
-                                        layout_part,
-                                        encode_layout(updated),
-                                        {scenario.network_version, scenario.layout_version},
+  reporter_.get_client().propose_value({generate_seed(), layout_part, encode_layout(updated),
+                                        get_base_versions(scenario),
                                         environment_.get_time() + layout_proposal_timeout,
                                         [this](ProposalResult) { is_layout_proposed_ = false; }});
   return "pending";

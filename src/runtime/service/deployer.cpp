@@ -16,6 +16,20 @@ constexpr Duration silent_node_timeout = 5s;
 constexpr Duration retirement_stop_delay = 5s;
 constexpr Duration retry_interval = 1s;
 
+/// Whether the processes of `present` can continue in `next`, on their machines and ports.
+bool can_continue_nodes(const Deployment& present, const Deployment& next) {
+  const auto keeps_host = [&](NodeAddress node) {
+    return present.get_host_index(node) == next.get_host_index(node);
+  };
+  const auto stays_retired = [&](NodeAddress node) {
+    return get_end_epoch(next.network, node) != Lifetime::unbounded;
+  };
+  return specification::is_continuation(present.scenario, next.scenario) &&
+         std::ranges::all_of(present.nodes, keeps_host) &&
+         std::ranges::all_of(present.retired_nodes, keeps_host) &&
+         std::ranges::all_of(present.retired_nodes, stays_retired);
+}
+
 }  // namespace
 
 specification::Versions Deployer::get_deployed_versions() const {
@@ -49,10 +63,7 @@ void Deployer::deploy_scenario(Scenario updated, const std::string& element_cata
   Deployment& deployment = environment_.deployment;
   MachineSetup& setup = environment_.setup;
   Deployment next(std::move(updated));
-  has_diverged_ = !specification::is_continuation(deployment.scenario, next.scenario) ||
-                  std::ranges::any_of(deployment.retired_nodes, [&](NodeAddress node) {
-                    return get_end_epoch(next.network, node) == Lifetime::unbounded;
-                  });
+  has_diverged_ = !can_continue_nodes(deployment, next);
   if (has_diverged_) return;
   SocketMap sockets = bind_added_nodes(next, environment_.options, setup);
   std::vector<NodeAddress> added;

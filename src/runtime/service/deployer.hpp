@@ -33,8 +33,8 @@ class Deployer {
   Time get_reload_time() const { return reload_time_; }
   /// Returns why `deploy_parts` has failed, or an empty string.
   const std::string& get_error() const { return error_; }
-  /// Whether a part has given the identifier of a running node to another. The launcher must then
-  /// restart; see `adopt_parts`.
+  /// Whether a part has given the identifier of a node to another, or placed a node on another
+  /// machine. The launcher must then restart; see `adopt_parts`.
   bool has_diverged() const { return has_diverged_; }
   NodeFileWriter& get_writer() { return writer_; }
   const NodeFileWriter& get_writer() const { return writer_; }

@@ -10,7 +10,7 @@ namespace skylease::runtime {
 /// A launcher has stopped its nodes, because it needs `adopt_parts`.
 struct DivergedCacheError : std::runtime_error {
   explicit DivergedCacheError(specification::Parts newest_parts)
-      : runtime_error("a recovery of the registry has replaced changes that this host had"),
+      : runtime_error("the registry has replaced changes that this host had, or moved their nodes"),
         parts(std::move(newest_parts)) {}
 
   specification::Parts parts;
