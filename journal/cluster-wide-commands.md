@@ -47,5 +47,5 @@ These acted on the local nodes only, and named the machines on which to repeat t
 The other launcher holds its machine's operation lock for the command, as a lease of 20 s that each request renews. A request without the lease is rejected, so a command that was
 paused or cut off cannot act later, or after that launcher has restarted. A forwarded restart can arrive up to 10 s after its quorum check, in addition to the local limit of 2 s.
 
-An unreachable machine is skipped and named, as for `fault`. Two commands on different machines with different targets can still run at once; each repeats its quorum check before a restart.
+An unreachable machine is skipped and named, as for `fault`. Two commands on different machines with different targets can still run at once; each repeats its quorum check before a restart, under a [restart intent](bugs/concurrent-replace-erases-majority.md).
 `recover` stays local, because it must start on all machines at the same time.

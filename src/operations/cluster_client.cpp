@@ -113,6 +113,7 @@ ClusterState ClusterClient::describe_cluster(json selection) const {
                           "last_log_index",
                           "last_log_term",
                           "leader",
+                          "leased_floor_bps",
                           "links",
                           "min_rate_users",
                           "min_rate_users_served",
@@ -199,13 +200,19 @@ void ClusterClient::set_draining(std::span<const NodeState> nodes, bool is_drain
   send_request({{"command", is_draining ? "drain" : "end_drains"}, {"keys", list_keys(nodes)}});
 }
 
-void ClusterClient::restart_nodes(std::span<const NodeState> nodes, RestartDisk disk,
-                                  const std::function<void()>& check_preconditions) const {
+void ClusterClient::set_restart_intent(std::span<const NodeState> replicas) const {
+  describe_cluster({{"keys", json::array()}, {"restart_intent", {{"keys", list_keys(replicas)}}}});
+}
+
+void ClusterClient::restart_nodes(
+    std::span<const NodeState> nodes, RestartDisk disk,
+    const std::function<std::optional<std::string>()>& find_blocker) const {
   const json request = {{"command", "restart"},
                         {"keys", list_keys(nodes)},
-                        {"erases_disk", disk == RestartDisk::empty}};
+                        {"erases_disk", disk == RestartDisk::empty},
+                        {"needs_intent", !filter_replicas({nodes.begin(), nodes.end()}).empty()}};
   wait_for([&]() -> std::optional<std::string> {
-    check_preconditions();
+    if (auto blocker = find_blocker ? find_blocker() : std::nullopt) return blocker;
     if (send_request(request) != json(false)) return std::nullopt;
     return fmt::format("the disk of the state directory or of {} does not respond",
                        describe_nodes(nodes));

@@ -97,11 +97,12 @@ class ClusterClient {
   Network read_network() const;
 
   void set_draining(std::span<const NodeState> nodes, bool is_draining) const;
-  /// Kills the nodes if they run, and starts them. Calls `check_preconditions` shortly before, and
-  /// again while a disk delays the restart.
-  void restart_nodes(
-      std::span<const NodeState> nodes, RestartDisk disk,
-      const std::function<void()>& check_preconditions = [] {}) const;
+  /// See `runtime::RestartIntent`. Without `replicas`, it ends the intent.
+  void set_restart_intent(std::span<const NodeState> replicas) const;
+  /// Kills the nodes if they run, and starts them. Calls `find_blocker` shortly before, and again
+  /// while that or a disk delays the restart. For replicas, it must call `set_restart_intent`.
+  void restart_nodes(std::span<const NodeState> nodes, RestartDisk disk,
+                     const std::function<std::optional<std::string>()>& find_blocker = {}) const;
   /// Deletes the files that a restart with `RestartDisk::empty` has kept.
   void delete_replaced_disks(std::span<const NodeState> replicas) const;
   /// Once a region has a leader, the launcher makes all of its terminals request again.

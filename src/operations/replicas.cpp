@@ -3,16 +3,20 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <random>
 #include <thread>
 
 #include "core/errors.hpp"
 #include "operations/maintenance.hpp"
+#include "runtime/service/restart_intent.hpp"
 
 namespace skylease::operations {
 namespace {
 
 /// Longer than an election.
 constexpr Duration leaderless_confirmation_time = 2s;
+/// Separates the next attempts of two commands that have seen each other's restart intent.
+constexpr Duration max_intent_backoff = 400ms;
 
 std::map<GroupId, Group> group_replicas(const Nodes& replicas) {
   std::map<GroupId, Group> groups;
@@ -43,13 +47,20 @@ bool counts_toward_quorum(const NodeState& replica) {
          std::ranges::none_of(replica.faults, blocks_replication);
 }
 
+bool has_restart_intent(const NodeState& replica) {
+  return std::ranges::count(replica.faults, runtime::restart_intent_action) > 0;
+}
+
 std::optional<std::string> find_restart_risk(const Group& group, const NodeState& target,
                                              RestartDisk disk, DrainedVoters drained_voters) {
   std::size_t voter_count = 0;
   std::size_t intact_log_count = 0;
   bool has_excluded_voter = false;
   for (const NodeState& replica : group.list_members()) {
-    if (replica.slot == target.slot) continue;
+    const auto restarts_slot = [&](const NodeState& each) {
+      return each.slot == replica.slot && has_restart_intent(each);
+    };
+    if (replica.slot == target.slot || std::ranges::any_of(group.replicas, restarts_slot)) continue;
     const bool is_excluded = drained_voters == DrainedVoters::excluded &&
                              std::ranges::count(replica.faults, "drain") > 0;
     voter_count += counts_toward_quorum(replica) && !is_excluded;
@@ -72,11 +83,45 @@ std::optional<std::string> find_restart_risk(const Group& group, const NodeState
   return std::nullopt;
 }
 
-void restart_and_catch_up(const ClusterClient& client, const Nodes& replicas, RestartDisk disk) {
-  if (replicas.empty()) return;
-  fmt::print(stderr, "{} {}\n", disk == RestartDisk::empty ? "replacing" : "restarting",
-             describe_nodes(replicas));
-  client.restart_nodes(replicas, disk, [&] { check_replica_restarts(client, replicas, disk); });
+/// Returns the concurrent restart for which that of `replicas` must wait. Throws InputError if
+/// another risk for a quorum outlasts an election.
+std::optional<std::string> find_restart_blocker(const ClusterClient& client, const Nodes& replicas,
+                                                RestartDisk disk) {
+  for (bool is_confirmation = false; true; is_confirmation = true) {
+    const std::map<GroupId, Group> groups = query_groups(client, replicas);
+    std::optional<std::string> risk;
+    for (const NodeState& target : replicas) {
+      const Group& group = groups.at(target.get_group());
+      risk = find_restart_risk(group, target, disk, DrainedVoters::counted);
+      if (!risk) continue;
+      const Nodes restarting = filter_nodes(group.replicas, [&](const NodeState& each) {
+        return has_restart_intent(each) &&
+               std::ranges::count(replicas, each.key, &NodeState::key) == 0;
+      });
+      if (!restarting.empty()) return "another command is restarting " + describe_nodes(restarting);
+      break;
+    }
+    if (!risk) return std::nullopt;
+    if (is_confirmation) throw InputError("refused: " + *risk);
+    std::this_thread::sleep_for(leaderless_confirmation_time);
+  }
+}
+
+/// As `find_restart_blocker`. Without a blocker, no other command relies on `replicas` any more.
+std::optional<std::string> reserve_restart(const ClusterClient& client, const Nodes& replicas,
+                                           RestartDisk disk) {
+  client.set_restart_intent(replicas);
+  std::optional<std::string> blocker = find_restart_blocker(client, replicas, disk);
+  if (blocker) {
+    client.set_restart_intent({});
+    std::random_device random;
+    std::this_thread::sleep_for(Duration(
+        std::uniform_int_distribution<Duration::rep>(0, max_intent_backoff.count())(random)));
+  }
+  return blocker;
+}
+
+void wait_until_voting(const ClusterClient& client, const Nodes& replicas) {
   client.wait_for([&]() -> std::optional<std::string> {
     for (const NodeState& replica : client.refresh_nodes(replicas)) {
       if (!replica.has_answered) return replica.name + " does not answer yet";
@@ -85,6 +130,20 @@ void restart_and_catch_up(const ClusterClient& client, const Nodes& replicas, Re
     }
     return std::nullopt;
   });
+}
+
+void restart_and_catch_up(const ClusterClient& client, const Nodes& replicas, RestartDisk disk) {
+  if (replicas.empty()) return;
+  fmt::print(stderr, "{} {}\n", disk == RestartDisk::empty ? "replacing" : "restarting",
+             describe_nodes(replicas));
+  try {
+    client.restart_nodes(replicas, disk, [&] { return reserve_restart(client, replicas, disk); });
+    wait_until_voting(client, replicas);
+  } catch (const std::exception&) {
+    client.set_restart_intent({});
+    throw;
+  }
+  client.set_restart_intent({});
   // A replica votes only once it has stored every committed entry.
   if (disk == RestartDisk::empty) client.delete_replaced_disks(replicas);
 }
@@ -182,15 +241,6 @@ std::optional<std::string> find_quorum_risk(const ClusterClient& client, const N
   return std::nullopt;
 }
 
-void check_replica_restarts(const ClusterClient& client, const Nodes& replicas, RestartDisk disk) {
-  const auto find_risk = [&] {
-    return find_quorum_risk(client, replicas, disk, DrainedVoters::counted);
-  };
-  if (!find_risk()) return;
-  std::this_thread::sleep_for(leaderless_confirmation_time);
-  if (const std::optional<std::string> risk = find_risk()) throw InputError("refused: " + *risk);
-}
-
 void restart_replicas(const ClusterClient& client, const Nodes& replicas, RestartDisk disk) {
   restart_and_catch_up(client, filter_nodes(replicas, std::not_fn(&NodeState::has_answered)), disk);
   for (Nodes remaining = filter_nodes(replicas, &NodeState::has_answered); !remaining.empty();) {
@@ -201,7 +251,7 @@ void restart_replicas(const ClusterClient& client, const Nodes& replicas, Restar
           group.replicas, {}, [](const NodeState& each) { return each.has_flag("leader"); }));
       std::erase_if(remaining, [&](const NodeState& each) { return each.key == round.back().key; });
     }
-    check_replica_restarts(client, round, disk);
+    client.wait_for([&] { return find_restart_blocker(client, round, disk); });
     run_while_drained(client, round, [&] { restart_and_catch_up(client, round, disk); });
   }
 }

@@ -32,11 +32,10 @@ enum class DrainedVoters : std::uint8_t { counted, excluded };
 /// `disk`, could lose committed entries.
 std::optional<std::string> find_quorum_risk(const ClusterClient& client, const Nodes& replicas,
                                             RestartDisk disk, DrainedVoters drained_voters);
-/// Throws InputError if that risk outlasts an election.
-void check_replica_restarts(const ClusterClient& client, const Nodes& replicas, RestartDisk disk);
 
 /// Restarts first those of `replicas` that are down, then one per group at a time, the leader
-/// last. Repeats `check_replica_restarts` before each, and waits until it votes again.
+/// last, and waits until each votes again. Waits for the restarts of other commands that a quorum
+/// could not spare too. Throws InputError if `find_quorum_risk` outlasts an election otherwise.
 void restart_replicas(const ClusterClient& client, const Nodes& replicas, RestartDisk disk);
 
 struct Recovery {

@@ -5,6 +5,7 @@
 #include "operations/customer_hosts.hpp"
 #include "operations/replicas.hpp"
 #include "operations/shortfalls.hpp"
+#include "runtime/service/restart_intent.hpp"
 
 namespace skylease::operations {
 namespace {
@@ -209,7 +210,8 @@ Json summarize_status(const ClusterState& cluster) {
     if (node.has_flag("draining") || std::ranges::count(node.faults, "drain") > 0)
       draining.push_back(node.name);
     for (const std::string& action : node.faults) {
-      if (action != "drain") faults.push_back({{"action", action}, {"node", node.name}});
+      if (action != "drain" && action != runtime::restart_intent_action)
+        faults.push_back({{"action", action}, {"node", node.name}});
     }
   }
   const std::optional<std::string> blocker = find_service_blocker(cluster);

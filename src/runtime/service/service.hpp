@@ -10,6 +10,7 @@
 #include "runtime/service/host_router.hpp"
 #include "runtime/service/peer_exchange.hpp"
 #include "runtime/service/replica_seeder.hpp"
+#include "runtime/service/restart_intent.hpp"
 #include "runtime/service/snapshot_server.hpp"
 
 namespace skylease::runtime {
@@ -107,6 +108,7 @@ class Service : private LauncherBase {
   AnswerGatherer request_gatherer_{io_, supervisor_, observer_};  ///< Its handlers use no disk.
   std::deque<std::function<void()>> disk_requests_;  ///< Only the main loop dispatches these.
   Time disk_probe_expiry_ = Time::min();
+  RestartIntent restart_intent_;
   bool is_serving_ = false;
   ServiceEnvironment environment_;
   Deployer deployer_;

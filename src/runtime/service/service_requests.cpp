@@ -114,6 +114,8 @@ void Service::flush_history(const Json& /*request*/, const Responder& respond) {
 }
 
 void Service::query_cluster(const Json& request, const Responder& respond) {
+  if (request.contains("restart_intent"))
+    restart_intent_.set_replicas(select_local_nodes(request["restart_intent"]));
   const NodeSet selected = select_nodes(request);
   query_nodes(request_gatherer_, {selected.begin(), selected.end()},
               [=, this](const Answers& answers) {
@@ -123,6 +125,7 @@ void Service::query_cluster(const Json& request, const Responder& respond) {
 
 void Service::add_launcher_state(NodeAddress node, wire::NodeAnswer& answer) const {
   for (const std::string& action : schedule_.list_actions(node)) answer.add_fault_actions(action);
+  if (restart_intent_.contains(node)) answer.add_fault_actions(restart_intent_action);
   answer.set_is_resuming(node.role == Role::terminal_host && !history_.is_serving());
 }
 
@@ -241,6 +244,8 @@ void Service::probe_disk() {
 
 void Service::restart_nodes(const Json& request, const Responder& respond) {
   const NodeSet nodes = select_local_nodes(request);
+  if (request.value("needs_intent", false) && !restart_intent_.contains_all(nodes))
+    return respond([] { return Json(false); });
   const RestartDisk disk = request.at("erases_disk") ? RestartDisk::empty : RestartDisk::kept;
   schedule_.inject_fault({.action = FaultAction::kill, .disk = disk}, nodes, clock_.get_time());
   executor_.execute_steps(clock_.get_time());
