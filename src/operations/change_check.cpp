@@ -6,7 +6,6 @@
 #include <ranges>
 #include <thread>
 
-#include "controller/ledger.hpp"
 #include "core/errors.hpp"
 #include "registry/booked_users.hpp"
 #include "runtime/launcher/progress_printer.hpp"
@@ -52,29 +51,6 @@ bool read_with_retries(const std::function<bool()>& try_read) {
   return false;
 }
 
-std::map<UserId, LedgerEntry> read_ledgers(const ClusterClient& client, const Network& network,
-                                           Epoch epoch, std::vector<std::string>& problems) {
-  std::vector<RegionId> unread_regions;
-  for (std::size_t index = 0; index < network.regions.size(); ++index) {
-    if (!network.regions[index].parent || network.regions[index].first_epoch <= epoch)
-      unread_regions.push_back(to_id<RegionId>(index));
-  }
-  std::map<UserId, LedgerEntry> entries;
-  std::map<RegionId, std::uint32_t> next_users;
-  read_with_retries([&] {
-    std::erase_if(unread_regions, [&](RegionId region) {
-      read_entries(client, region, network.get_end_user(), next_users[region], entries);
-      return next_users[region] >= network.get_end_user();
-    });
-    return unread_regions.empty();
-  });
-  for (const RegionId region : unread_regions) {
-    problems.push_back(
-        fmt::format("region {} has no leader, so its minimums cannot be tested", to_index(region)));
-  }
-  return entries;
-}
-
 /// Reads from `next_id` on, as long as a leader answers. Returns true after the last page.
 bool read_booking_pages(const ClusterClient& client, std::uint64_t& next_id,
                         std::multimap<UserId, BookedLoad>& bookings) {
@@ -107,6 +83,37 @@ std::multimap<UserId, BookedLoad> read_bookings(const ClusterClient& client,
 
 }  // namespace
 
+std::map<UserId, LedgerEntry> read_ledgers(const ClusterClient& client, const Network& network,
+                                           Epoch epoch, std::vector<std::string>& problems) {
+  std::vector<RegionId> unread_regions;
+  for (std::size_t index = 0; index < network.regions.size(); ++index) {
+    if (!network.regions[index].parent || network.regions[index].first_epoch <= epoch)
+      unread_regions.push_back(to_id<RegionId>(index));
+  }
+  std::map<UserId, LedgerEntry> entries;
+  std::map<RegionId, std::uint32_t> next_users;
+  read_with_retries([&] {
+    std::erase_if(unread_regions, [&](RegionId region) {
+      read_entries(client, region, network.get_end_user(), next_users[region], entries);
+      return next_users[region] >= network.get_end_user();
+    });
+    return unread_regions.empty();
+  });
+  for (const RegionId region : unread_regions) {
+    problems.push_back(
+        fmt::format("region {} has no leader, so its minimums cannot be tested", to_index(region)));
+  }
+  return entries;
+}
+
+AdmissionLoad make_admission_load(const LedgerEntry& entry) {
+  return {.tile = entry.tile,
+          .terms = entry.terms,
+          .loss_db = entry.loss_db,
+          .is_moving = entry.moving,
+          .uplink_loss = entry.uplink_loss};
+}
+
 ClusterMinimums read_minimums(const ClusterClient& client, const Deployment& deployment,
                               Epoch change_epoch) {
   ClusterMinimums result;
@@ -135,13 +142,8 @@ ClusterMinimums read_minimums(const ClusterClient& client, const Deployment& dep
         })) {
       continue;
     }
-    const AdmissionLoad load{.tile = entry.tile,
-                             .terms = entry.terms,
-                             .loss_db = entry.loss_db,
-                             .is_moving = entry.moving,
-                             .uplink_loss = entry.uplink_loss};
     forecast::AdmittedMinimum& minimum = result.minimums.emplace_back(
-        forecast::AdmittedMinimum{load, {entry.lat_deg, entry.lon_deg}});
+        forecast::AdmittedMinimum{make_admission_load(entry), {entry.lat_deg, entry.lon_deg}});
     for (BookedLoad& booking : own_bookings) {
       minimum.booking_indexes.push_back(result.bookings.size());
       result.bookings.push_back(std::move(booking));

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/errors.hpp"
+#include "operations/gateway_check.hpp"
 #include "operations/maintenance.hpp"
 
 namespace skylease::operations {
@@ -42,6 +43,7 @@ ProcedureOutcome end_drains_on_hosts(const ClusterClient& client, const Nodes& n
 }
 
 ProcedureOutcome drain_on_hosts(const ClusterClient& client, const Nodes& nodes) {
+  check_gateway_drain(client, nodes);
   std::set<std::uint32_t> drained_keys;
   try {
     return run_on_hosts(client, nodes, [&](const ClusterClient& host_client, const Nodes& part) {

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "operations/customer_hosts.hpp"
+#include "operations/gateway_check.hpp"
 #include "operations/replicas.hpp"
 #include "operations/restart_batches.hpp"
 
@@ -103,8 +104,11 @@ void restart_agents(const ClusterClient& client, const Nodes& agents) {
 
 void drain_and_wait(const ClusterClient& client, const Nodes& nodes, DrainedVoters drained_voters) {
   const Nodes undrained = list_undrained_nodes(nodes);
+  check_gateway_drain(client, nodes);
   client.set_draining(undrained, true);
   undo_drains_on_error(client, undrained, [&] {
+    // A command on another machine can have drained other gateways since the first check.
+    check_gateway_drain(client, nodes);
     client.wait_for([&] {
       if (auto dependency = find_dependency(client, nodes, drained_voters)) return dependency;
       std::this_thread::sleep_for(settling_time);
