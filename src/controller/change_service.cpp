@@ -6,11 +6,15 @@ void ChangeService::decide_increase(Proposal& proposal, const AdmissionVerdict& 
                                     Epoch epoch) {
   if (!verdict.admitted) return refuse_increase(proposal, verdict.reason);
   LedgerEntry& entry = proposal.entry;
-  const std::uint32_t current_bps = environment_.ledger.find_entry(entry.user)->terms.min_rate_bps;
+  const ServiceTerms& current = environment_.ledger.find_entry(entry.user)->terms;
+  const std::uint32_t current_bps = current.min_rate_bps;
   entry.reason = verdict.reason;
+  // With its old rank, the added rate would preempt minimums that were admitted before it was sold.
+  if (raises_minimum(current, entry.terms)) {
+    entry.set_admission_epoch(std::max<Epoch>(
+        proposal.booked_epoch > 0 ? proposal.booked_epoch : epoch, entry.admission_epoch));
+  }
   if (entry.terms.min_rate_bps <= current_bps) return proposals_.release_proposal(entry.user);
-  // With its old rank, the added rate would preempt minimums that were admitted before it.
-  entry.set_admission_epoch(std::max<Epoch>(epoch, entry.admission_epoch));
   proposal.stage = Proposal::Stage::reserving;
   reserve_rate(proposal, entry.terms.min_rate_bps - (entry.terms.max_links > 1 ? current_bps : 0));
 }

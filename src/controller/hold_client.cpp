@@ -167,7 +167,7 @@ void HoldClient::start_call(wire::ChargeCall call, Epoch epoch) {
 }
 
 bool HoldClient::try_apply_reply(const wire::ChargeReply& reply) {
-  const auto verdicts = decode_rows<HoldVerdict>(reply.verdicts());
+  auto verdicts = decode_rows<HoldVerdict>(reply.verdicts());
   auto inquiries = decode_rows<LedgerEntry>(reply.inquiries());
   if (!verdicts || !inquiries || reply.registry_term() == 0 || !environment_.replica.is_leader())
     return false;
@@ -180,6 +180,9 @@ bool HoldClient::try_apply_reply(const wire::ChargeReply& reply) {
     session_.phase = Phase::confirming;
     session_.registry_term = reply.registry_term();
   }
+  for (int index = 0; index < std::min<int>(reply.booked_epochs_size(), std::ssize(*verdicts));
+       ++index)
+    (*verdicts)[index].booked_epoch = reply.booked_epochs(index);
   for (const HoldVerdict& verdict : *verdicts) {
     const auto found = requests_.find(verdict.user);
     if (found == requests_.end()) continue;

@@ -36,6 +36,8 @@ struct Proposal {
   std::uint64_t report_version = 0;
   /// If positive, the commit of `entry` redirects the request with this number.
   std::uint32_t redirected_sequence = 0;
+  /// The rank epoch of the booking that grants the request, or 0.
+  std::uint32_t booked_epoch = 0;
   Kind kind = Kind::decision;
   Stage stage = Stage::queued;
   std::uint64_t serial = 0;          ///< Tells the held proposals of one user apart.

@@ -157,6 +157,7 @@ bool RequestEvaluator::try_apply_hold_verdict() {
   const std::optional<HoldVerdict> verdict = holds_.take_verdict();
   if (!verdict) return false;
   Proposal& proposal = proposals_.get_proposal(verdict->user);
+  proposal.booked_epoch = verdict->booked_epoch;
   if (verdict->is_admitted && !proposal.is_change()) loads_.add_user(proposal.entry);
   decide_admission(proposal, {verdict->is_admitted, verdict->reason});
   return true;
@@ -198,8 +199,14 @@ void RequestEvaluator::decide_admission(Proposal& proposal, const AdmissionVerdi
 void RequestEvaluator::handle_planner_event(const UserEvent& event) {
   Proposal& proposal = proposals_.get_proposal(environment_.network.get_reserving_user(event.user));
   LedgerEntry& entry = proposal.entry;
-  if (event.kind == UserEvent::Kind::reservation_expired) return postpone_proposal(proposal);
-  const bool is_reserved = event.kind != UserEvent::Kind::reservation_failed;
+  const bool is_expired = event.kind == UserEvent::Kind::reservation_expired;
+  const bool is_reserved = !is_expired && event.kind != UserEvent::Kind::reservation_failed;
+  // A booking is honoured in any shortage. The terminal then claims its floor, and rank decides.
+  if (!is_reserved && proposal.booked_epoch > 0) {
+    planner_.remove_user(event.user);
+    return proposals_.release_proposal(entry.user);
+  }
+  if (is_expired) return postpone_proposal(proposal);
   if (proposal.is_change() && !changes_.try_confirm_reservation(proposal, is_reserved)) return;
   if (!is_reserved) {
     users_.stop_serving(entry.user);

@@ -174,13 +174,29 @@ std::optional<Quote> CapacityForecast::try_quote_position(const AdmissionLoad& l
   return implementation_->quoter.quote_position(load);
 }
 
+std::optional<Quote> CapacityForecast::continue_quote(const BookedLoad& booking,
+                                                      QuoteProgress& progress, Epoch epoch,
+                                                      std::chrono::nanoseconds work_deadline) {
+  if (!implementation_->advance_window(epoch)) return std::nullopt;
+  return implementation_->quoter.continue_quote(booking, progress, work_deadline);
+}
+
+void CapacityForecast::exclude_growth(QuoteProgress& progress) {
+  implementation_->quoter.exclude_growth(progress);
+}
+
 std::optional<Quote> CapacityForecast::try_quote_itinerary(const BookedLoad& booking, Epoch epoch,
                                                            bool needs_maximums) {
-  if (!implementation_->advance_window(epoch)) return std::nullopt;
-  return implementation_->quoter.quote_itinerary(booking, needs_maximums);
+  QuoteProgress progress{needs_maximums, {epoch, Lifetime::unbounded}};
+  return continue_quote(booking, progress, epoch, std::chrono::nanoseconds::max());
 }
 
 BookingHandle CapacityForecast::add_booking(const BookedLoad& booking) {
+  // A booking can take over from an open-ended load, whose quota must then not be sold untested.
+  forecast::Reservations& reservations = implementation_->reservations;
+  const TileId tile = get_tile(booking.itinerary.get_waypoints().front().position);
+  if (TileAccount* const account = reservations.get_accounts().try_find_account(tile))
+    reservations.expire_quota(*account);
   return implementation_->evaluator.add_booking(booking);
 }
 

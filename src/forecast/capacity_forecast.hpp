@@ -63,6 +63,8 @@ struct Quote {
   std::uint32_t max_rate_bps = 0;
 };
 
+struct QuoteProgress;
+
 struct AreaCapacity {
   TileId tile{};
   double spare_rate_kbps = 0;  ///< The further minimums that fit in the tile, in clear sky.
@@ -122,10 +124,17 @@ class CapacityForecast {
   std::vector<std::optional<AdmissionVerdict>> admit_requests(std::span<const AdmissionLoad> loads,
                                                               Epoch epoch);
 
-  /// These two reserve nothing, and have bounded work like `try_evaluate_request`. The verdict at a
-  /// position is the one that `admit_requests` would give.
+  /// Quotes reserve nothing. This one has bounded work like `try_evaluate_request`, and the verdict
+  /// that `admit_requests` would give.
   std::optional<Quote> try_quote_position(const AdmissionLoad& load, Epoch epoch);
-  /// Leaves the maximums of the result 0 unless `needs_maximums`.
+  /// Tests the tiles of `booking` that `progress` lacks, at least one, until `get_charged_time()`
+  /// reaches `work_deadline`. Returns nothing if the result needs another call. Loads and bookings
+  /// can change between calls.
+  std::optional<Quote> continue_quote(const BookedLoad& booking, QuoteProgress& progress,
+                                      Epoch epoch, std::chrono::nanoseconds work_deadline);
+  /// Makes `progress` ignore what was added since its last call, such as a load that it replaces.
+  void exclude_growth(QuoteProgress& progress);
+  /// `continue_quote` from the start, and without a deadline.
   std::optional<Quote> try_quote_itinerary(const BookedLoad& booking, Epoch epoch,
                                            bool needs_maximums);
   /// Unconditional. `booking` must stay valid until its removal.

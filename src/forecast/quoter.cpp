@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "core/work.hpp"
+
 namespace skylease::forecast {
 namespace {
 
@@ -42,9 +44,17 @@ AdmissionLoad replace_rate(AdmissionLoad load, std::uint32_t rate_bps) {
   return load;
 }
 
+/// Returns a load that is refused only where no rate of `load` fits. It needs no search of a tile
+/// that is at least half empty.
+AdmissionLoad make_screening_load(AdmissionLoad load) {
+  load.terms.set_rates({rate_step_bps}, load.terms.get_uplink_ratio());
+  return load;
+}
+
 }  // namespace
 
 void Quoter::clear() {
+  ++restart_count_;
   accounts_.clear();
   rooms_.clear();
 }
@@ -104,37 +114,44 @@ Quote Quoter::find_maximums(TileAccount& account, const AdmissionLoad& load,
   return quote;
 }
 
-const Quoter::TileRoom* Quoter::find_sufficient_room(const AdmissionLoad& load,
-                                                     double required_load) {
+std::optional<double> Quoter::find_known_spare_load(const AdmissionLoad& load,
+                                                    double required_load) {
   const auto entry = rooms_.find(load.tile);
-  if (entry == rooms_.end()) return nullptr;
+  if (entry == rooms_.end()) return std::nullopt;
   const TileRoom& room = entry->second;
   const double growth = reservations_.get_booked_loads().sum_growth(load.tile) - room.growth;
-  return reservations_.get_epoch() < room.expiry_epoch &&
-                 required_load + growth_factor * growth <= room.spare_load &&
+  const double spare_load = room.spare_load - required_load - growth_factor * growth;
+  return reservations_.get_epoch() < room.expiry_epoch && spare_load >= 0 &&
                  evaluator_.is_protected_by_satellites(room.outlook, load)
-             ? &room
-             : nullptr;
+             ? std::optional(spare_load)
+             : std::nullopt;
 }
 
-std::optional<AdmissionVerdict> Quoter::find_recent_refusal(const Visit& visit) {
-  const auto entry = refusals_.find(visit.load.tile);
+std::optional<AdmissionVerdict> Quoter::find_recent_refusal(const AdmissionLoad& load,
+                                                            const Visit& visit) {
+  const auto entry = refusals_.find(visit.tile);
   if (entry == refusals_.end()) return std::nullopt;
   const auto& [verdict, spare_load, expiry_epoch] = entry->second;
   const bool applies = reservations_.get_epoch() < expiry_epoch &&
-                       contains_epoch(visit.scope.ranges, verdict.bottleneck.epoch) &&
-                       evaluator_.compute_reference_units(visit.load) > spare_load;
+                       contains_epoch(visit.ranges, verdict.bottleneck.epoch) &&
+                       evaluator_.compute_reference_units(load) > spare_load;
   return applies ? std::optional(verdict) : std::nullopt;
 }
 
-std::optional<AdmissionVerdict> Quoter::evaluate_visit(Visit& visit) {
-  const AdmissionLoad& load = visit.load;
+double Quoter::expire_tile_quota(TileId tile) {
+  TileAccount* const account = reservations_.get_accounts().try_find_account(tile);
+  if (account == nullptr) return 0;
+  reservations_.expire_quota(*account);
+  return account->get_required();
+}
+
+std::optional<AdmissionVerdict> Quoter::evaluate_visit(AdmissionLoad load, Visit& visit) {
+  load.tile = visit.tile;
   const double required_load = evaluator_.compute_reference_units(load);
   // Its unused quota counts as free here.
-  if (TileAccount* const account = reservations_.get_accounts().try_find_account(load.tile))
-    reservations_.expire_quota(*account);
-  if (const TileRoom* const room = find_sufficient_room(load, required_load)) {
-    visit.spare_load = room->spare_load;
+  visit.tile_load = expire_tile_quota(load.tile);
+  if (const std::optional<double> spare_load = find_known_spare_load(load, required_load)) {
+    visit.spare_load = *spare_load;
     return AdmissionVerdict{true};
   }
   TileAccount& account = accounts_.copy_account(reservations_.get_accounts(), load.tile);
@@ -156,11 +173,11 @@ std::optional<AdmissionVerdict> Quoter::evaluate_visit(Visit& visit) {
     if (probe.verdict->admitted && visit.spare_load >= 0) break;
   }
   if (probe.verdict->reason == AdmissionReason::no_capacity && probe.has_booked_share) {
-    probe = evaluator_.probe_minimum(account, load, visit.scope, /*needs_own_search=*/true);
+    probe = evaluator_.probe_minimum(account, load, {visit.ranges}, /*needs_own_search=*/true);
     if (!probe.verdict) return std::nullopt;
     visit.spare_load = probe.spare_load;
   }
-  if (!probe.verdict->admitted) move_into_visit(visit.scope.ranges, probe.verdict->bottleneck);
+  if (!probe.verdict->admitted) move_into_visit(visit.ranges, probe.verdict->bottleneck);
   if (probe.verdict->reason == AdmissionReason::no_capacity && probe.spare_load < 0 &&
       probe.has_booked_share) {
     refusals_[load.tile] = {*probe.verdict, probe.spare_load + required_load,
@@ -172,60 +189,128 @@ std::optional<AdmissionVerdict> Quoter::evaluate_visit(Visit& visit) {
   if (!cell) return probe.verdict;
   return AdmissionVerdict{
       false, AdmissionReason::no_capacity,
-      Bottleneck{BottleneckKind::cell, visit.scope.ranges.front().start, to_index(*cell)}};
+      Bottleneck{BottleneckKind::cell, visit.ranges.front().start, to_index(*cell)}};
 }
 
-std::optional<Quote> Quoter::quote_itinerary(const BookedLoad& booking, bool needs_maximums) {
-  const auto ranges_by_tile = booking.itinerary.list_visits(reservations_.get_epoch());
-  std::vector<Visit> visits;
-  for (const auto& [tile, ranges] : ranges_by_tile) {
-    Visit& visit = visits.emplace_back(Visit{booking.load, {ranges}});
-    visit.load.tile = tile;
-    if (const auto verdict = needs_maximums ? std::nullopt : find_recent_refusal(visit))
-      return Quote{*verdict, tile};
+void Quoter::start_quote(const BookedLoad& booking, QuoteProgress& progress) {
+  progress = {progress.needs_maximums, progress.period, restart_count_};
+  const Epoch end = progress.period.end;
+  for (auto& [tile, ranges] : booking.itinerary.list_visits(progress.period.start)) {
+    std::erase_if(ranges, [&](EpochRange range) { return range.start >= end; });
+    if (ranges.empty()) continue;
+    ranges.back().end = std::min(ranges.back().end, end);
     const auto room = rooms_.find(tile);
-    visit.spare_load =
-        room == rooms_.end() ? std::numeric_limits<double>::max() : room->second.spare_load;
+    progress.visits.push_back({.tile = tile,
+                               .ranges = std::move(ranges),
+                               .spare_load = room == rooms_.end()
+                                                 ? std::numeric_limits<double>::max()
+                                                 : room->second.spare_load});
   }
-  if (visits.empty()) return Quote{{true}};
-  if (needs_maximums) forget_refusals();  // The booking that follows then gets the same verdict.
   // The tile that was fullest is the most likely to refuse.
-  std::ranges::stable_sort(visits, {}, &Visit::spare_load);
-  Quote quote{{true}, visits.front().load.tile};
-  if (const EpochRange range = booking.itinerary.get_epochs();
-      !evaluator_.fits_gateways(booking.load, {{&range, 1}})) {
-    quote.verdict = {false,
-                     AdmissionReason::no_capacity,
-                     {BottleneckKind::gateway, visits.front().scope.ranges.front().start}};
-  }
+  std::ranges::stable_sort(progress.visits, {}, &Visit::spare_load);
+  progress.quote = {{true}, progress.visits.empty() ? TileId{} : progress.visits.front().tile};
+}
+
+void Quoter::discard_outdated_verdicts(std::span<Visit> visits) {
   for (Visit& visit : visits) {
-    if (!quote.verdict.admitted && !needs_maximums) break;
-    const std::optional<AdmissionVerdict> verdict = evaluate_visit(visit);
-    if (!verdict) return std::nullopt;
-    if (!verdict->admitted) visit.spare_load = std::min(visit.spare_load, 0.0);
-    if (quote.verdict.admitted && verdict->reason != AdmissionReason::none)
-      quote = {*verdict, visit.load.tile};
+    if (!visit.verdict) continue;
+    const double growth = reservations_.get_booked_loads().sum_growth(visit.tile);
+    const double tile_load = expire_tile_quota(visit.tile);
+    const double added_load = growth_factor * (growth - std::exchange(visit.growth, growth)) +
+                              std::max(0.0, tile_load - std::exchange(visit.tile_load, tile_load));
+    visit.spare_load -= added_load;
+    if (added_load > 0 && visit.spare_load < 0) visit.verdict.reset();
   }
-  if (!needs_maximums) return quote;
-  std::ranges::stable_sort(visits, {}, &Visit::spare_load);
-  visits.resize(std::min(visits.size(), max_refined_tile_count));
-  for (const Visit& visit : visits) {
+}
+
+void Quoter::exclude_growth(QuoteProgress& progress) {
+  if (progress.needs_maximums) return;
+  for (Visit& visit : progress.visits) {
+    if (visit.verdict) visit.growth = reservations_.get_booked_loads().sum_growth(visit.tile);
+  }
+}
+
+bool Quoter::test_visits(const AdmissionLoad& load, QuoteProgress& progress,
+                         std::chrono::nanoseconds work_deadline) {
+  Quote& quote = progress.quote;
+  const AdmissionLoad screening_load = make_screening_load(load);
+  bool has_progress = false;
+  for (Visit& visit : progress.visits) {
+    if (!quote.verdict.admitted && !progress.needs_maximums) break;
+    if (visit.verdict) continue;
+    if (std::exchange(has_progress, true) && get_charged_time() >= work_deadline) return false;
+    // After a refusal, the other tiles are only ranked for the highest rate.
+    const bool is_screened = !quote.verdict.admitted;
+    visit.verdict = evaluate_visit(is_screened ? screening_load : load, visit);
+    if (!visit.verdict) return false;
+    if (is_screened) visit.spare_load -= evaluator_.compute_reference_units(load);
+    if (!visit.verdict->admitted) visit.spare_load = std::numeric_limits<double>::lowest();
+    if (quote.verdict.admitted && visit.verdict->reason != AdmissionReason::none)
+      quote = {*visit.verdict, visit.tile};
+    if (!progress.needs_maximums)
+      visit.growth = reservations_.get_booked_loads().sum_growth(visit.tile);
+  }
+  return true;
+}
+
+bool Quoter::refine_maximums(AdmissionLoad load, QuoteProgress& progress,
+                             std::chrono::nanoseconds work_deadline) {
+  Quote& quote = progress.quote;
+  std::vector<Visit>& visits = progress.visits;
+  if (!progress.refined_count) {
+    std::ranges::stable_sort(visits, {}, &Visit::spare_load);
+    visits.resize(std::min(visits.size(), max_refined_tile_count));
+  }
+  std::size_t& count = progress.refined_count.emplace(progress.refined_count.value_or(0));
+  for (const std::size_t first_count = count; count < visits.size(); ++count) {
+    if (count > first_count && get_charged_time() >= work_deadline) return false;
+    const Visit& visit = visits[count];
+    load.tile = visit.tile;
     std::optional<BookedShare> share;
     const Quote part =
-        find_maximums(accounts_.copy_account(reservations_.get_accounts(), visit.load.tile),
-                      visit.load, {visit.scope.ranges, &share}, quote);
-    const bool is_first = &visit == &visits.front();
-    if (quote.verdict.admitted && (is_first || part.max_count < quote.max_count)) {
-      quote.tile = visit.load.tile;
+        find_maximums(accounts_.copy_account(reservations_.get_accounts(), visit.tile), load,
+                      {visit.ranges, &share}, quote);
+    if (quote.verdict.admitted && (count == 0 || part.max_count < quote.max_count)) {
+      quote.tile = visit.tile;
       quote.verdict.bottleneck = part.verdict.bottleneck;
-      move_into_visit(visit.scope.ranges, quote.verdict.bottleneck);
+      move_into_visit(visit.ranges, quote.verdict.bottleneck);
       quote.max_count = part.max_count;
     }
-    if (is_first || part.max_rate_bps < quote.max_rate_bps) quote.max_rate_bps = part.max_rate_bps;
+    if (count == 0 || part.max_rate_bps < quote.max_rate_bps)
+      quote.max_rate_bps = part.max_rate_bps;
   }
   if (!quote.verdict.admitted && quote.verdict.bottleneck.kind == BottleneckKind::cell)
     quote.max_rate_bps = 0;
-  return quote;
+  return true;
+}
+
+std::optional<Quote> Quoter::continue_quote(const BookedLoad& booking, QuoteProgress& progress,
+                                            std::chrono::nanoseconds work_deadline) {
+  if (progress.restart_count != restart_count_) {
+    start_quote(booking, progress);
+    if (progress.needs_maximums) forget_refusals();  // The next booking gets the same verdict.
+    for (const Visit& visit : progress.visits) {
+      if (const auto verdict = find_recent_refusal(booking.load, visit))
+        return progress.quote = {*verdict, visit.tile};
+    }
+  }
+  if (progress.visits.empty()) return progress.quote;
+  if (!progress.refined_count) {
+    // A booking reserves capacity, so all of its verdicts must hold in the call that accepts it.
+    if (!progress.needs_maximums) discard_outdated_verdicts(progress.visits);
+    if (const EpochRange range = booking.itinerary.get_epochs();
+        progress.quote.verdict.admitted && !evaluator_.fits_gateways(booking.load, {{&range, 1}})) {
+      const Visit& visit = progress.visits.front();
+      progress.quote = {{false,
+                         AdmissionReason::no_capacity,
+                         {BottleneckKind::gateway, visit.ranges.front().start}},
+                        visit.tile};
+    }
+    if (!test_visits(booking.load, progress, work_deadline)) return std::nullopt;
+  }
+  if (progress.needs_maximums && !refine_maximums(booking.load, progress, work_deadline))
+    return std::nullopt;
+  return progress.quote;
 }
 
 std::optional<AreaCapacity> Quoter::survey_area(TileId tile) {

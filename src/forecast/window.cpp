@@ -28,7 +28,7 @@ Epoch get_sample_interval(const Network& network) {
          1;
 }
 
-/// Returns the first epoch after `epoch` in which a satellite enters service or a new orbit.
+/// Returns the first epoch after `epoch` in which a satellite starts, retires or changes orbit.
 Epoch find_next_change(const Network& network, Epoch epoch) {
   Epoch next_epoch = Lifetime::unbounded;
   const auto add_change = [&](Epoch change_epoch) {
@@ -36,6 +36,7 @@ Epoch find_next_change(const Network& network, Epoch epoch) {
   };
   for (const Satellite& satellite : network.satellites) {
     add_change(satellite.lifetime.first_epoch);
+    add_change(satellite.lifetime.end_epoch);
     for (const OrbitUpdate& update : satellite.updates) add_change(update.first_epoch);
   }
   return next_epoch;

@@ -18,6 +18,8 @@ struct HoldVerdict {
   std::uint32_t call_number = 0;
   bool is_admitted = false;
   AdmissionReason reason = AdmissionReason::none;
+  /// The rank epoch of the booking that grants the request, or 0. It is not in the row.
+  std::uint32_t booked_epoch = 0;
 };
 
 SKYLEASE_DECLARE_ROW_CODEC(HoldVerdict, 4);

@@ -1,10 +1,37 @@
 #include "registry/booked_users.hpp"
 
+#include "customer/follower.hpp"
+#include "customer/positions.hpp"
+#include "protocol/term_changes.hpp"
+
 namespace skylease::registry {
 namespace {
 
 /// A terminal that stops is charged at its position this long after its booking has left it behind.
 constexpr Epoch review_interval_epochs = 5s / epoch_duration;
+/// A position this near to a tile has about its beams.
+constexpr double max_stay_radius_km = max_tile_radius_km / 2;
+
+bool stays_in_tile(const Itinerary& itinerary, TileId tile) {
+  return itinerary.get_radius_km() <= max_stay_radius_km &&
+         std::ranges::all_of(itinerary.get_waypoints(), [&](const Waypoint& waypoint) {
+           return get_tile(waypoint.position) == tile;
+         });
+}
+
+/// Returns the downlink rate of `booked` that its terminal's open-ended load reserves already.
+std::uint32_t find_reserved_rate_bps(const BookedLoad& booked, const AdmissionLoad* load) {
+  // A cell carries such a load, and a booking is on satellites.
+  if (!load || (load->cell && !load->is_moving) || !stays_in_tile(booked.itinerary, load->tile))
+    return 0;
+  ServiceTerms terms = booked.load.terms;
+  terms.require_protection = false;
+  if (customer::covers_terms(load->terms, terms)) return terms.min_rate_bps;
+  // Only the units of divisible floors without an uplink minimum add up.
+  const bool is_additive = terms.get_min_uplink_bps() == 0 && terms.max_links > 1 &&
+                           (!has_dedicated_copy(terms) || has_dedicated_copy(load->terms));
+  return is_additive ? std::min(terms.min_rate_bps, load->terms.min_rate_bps) : 0;
+}
 
 }  // namespace
 
@@ -14,7 +41,9 @@ BookedLoad decode_booked_load(const wire::Booking& booking) {
 
 bool covers_load(const BookedLoad& booked, const LedgerEntry& entry) {
   const AdmissionLoad& load = booked.load;
-  return customer::covers_terms(load.terms, entry.terms) && entry.loss_db <= load.loss_db &&
+  ServiceTerms terms = entry.terms;
+  terms.require_protection = false;  // It takes no capacity.
+  return customer::covers_terms(load.terms, terms) && entry.loss_db <= load.loss_db &&
          entry.uplink_loss.steps <= load.uplink_loss.steps;
 }
 
@@ -25,21 +54,41 @@ bool covers_position(const BookedLoad& booked, const LedgerEntry& entry, Epoch e
 
 void BookedUsers::set_replaced_load(UserId user, const std::optional<AdmissionLoad>& load) {
   const auto shared_load = load ? std::make_shared<const AdmissionLoad>(*load) : nullptr;
-  for (Booking& booking : users_.at(user).bookings) booking.booked.replaced_load = shared_load;
+  for (Booking& booking : users_.at(user).bookings) {
+    const std::uint32_t reserved_bps = find_reserved_rate_bps(booking.booked, shared_load.get());
+    if (reserved_bps != booking.reserved_bps) {
+      remove_from_forecast(booking);
+      booking.reserved_bps = reserved_bps;
+      add_to_forecast(booking);
+    }
+    if (booking.charged) booking.charged->replaced_load = reserved_bps == 0 ? shared_load : nullptr;
+  }
+}
+
+void BookedUsers::add_to_forecast(Booking& booking) {
+  if (booking.reserved_bps == booking.booked.load.terms.min_rate_bps) return;
+  BookedLoad& charged = booking.charged.emplace(booking.booked);
+  charged.load.terms.min_rate_bps -= booking.reserved_bps;
+  booking.handle = forecast_.add_booking(charged);
+}
+
+void BookedUsers::remove_from_forecast(Booking& booking) {
+  if (booking.charged) forecast_.remove_booking(booking.handle);
+  booking.charged.reset();
 }
 
 void BookedUsers::add_booking(UserId user, Booking booking) {
   Booking& stored = users_[user].bookings.emplace_back(std::move(booking));
-  stored.handle = forecast_.add_booking(stored.booked);
+  add_to_forecast(stored);
   booked_rate_bps_ += stored.booked.load.terms.min_rate_bps;
 }
 
 void BookedUsers::remove_bookings(UserId user, const auto& is_removed) {
   const auto entry = users_.find(user);
   if (entry == users_.end()) return;
-  entry->second.bookings.remove_if([&](const Booking& booking) {
+  entry->second.bookings.remove_if([&](Booking& booking) {
     if (!is_removed(booking)) return false;
-    forecast_.remove_booking(booking.handle);
+    remove_from_forecast(booking);
     booked_rate_bps_ -= booking.booked.load.terms.min_rate_bps;
     return true;
   });
@@ -48,7 +97,7 @@ void BookedUsers::remove_bookings(UserId user, const auto& is_removed) {
 void BookedUsers::schedule_review(UserId user, Epoch epoch) {
   const auto entry = users_.find(user);
   if (entry == users_.end()) return;
-  auto& [bookings, review_epoch] = entry->second;
+  auto& [bookings, review_epoch, row] = entry->second;
   reviews_.erase({review_epoch, user});
   if (bookings.empty()) return users_.erase(entry);
   review_epoch = Lifetime::unbounded;
@@ -62,7 +111,14 @@ void BookedUsers::schedule_review(UserId user, Epoch epoch) {
   reviews_.emplace(review_epoch, user);
 }
 
-void BookedUsers::set_bookings(UserId user, const wire::BookingList& list, Epoch epoch) {
+void BookedUsers::set_row(const wire::Customer& row) {
+  const auto entry = users_.find(to_id<UserId>(row.user()));
+  if (entry != users_.end()) entry->second.row = row;
+}
+
+void BookedUsers::set_bookings(const wire::Customer& row, Epoch epoch) {
+  const auto user = to_id<UserId>(row.user());
+  const wire::BookingList& list = row.booking_list();
   // A committed change equals what `try_book` has stored.
   remove_bookings(user, [&](const Booking& booking) {
     return customer::find_booking(list, booking.id) == nullptr;
@@ -73,26 +129,29 @@ void BookedUsers::set_bookings(UserId user, const wire::BookingList& list, Epoch
       add_booking(user, {booking.id(), decode_booked_load(booking), booking.is_unprotected()});
     }
   }
+  set_row(row);
   schedule_review(user, epoch);
 }
 
 std::optional<Quote> BookedUsers::try_quote_replacement(UserId user, std::uint64_t id,
-                                                        const BookedLoad& booked, Epoch epoch) {
+                                                        const BookedLoad& booked,
+                                                        ItineraryTest& test, Epoch epoch) {
   Booking* replaced = nullptr;
   if (const auto entry = users_.find(user); entry != users_.end()) {
     for (Booking& booking : entry->second.bookings) {
       if (booking.id == id) replaced = &booking;
     }
   }
-  if (replaced) forecast_.remove_booking(replaced->handle);
-  const auto quote = forecast_.try_quote_itinerary(booked, epoch, /*needs_maximums=*/false);
-  if (replaced) replaced->handle = forecast_.add_booking(replaced->booked);
+  if (replaced) remove_from_forecast(*replaced);
+  const auto quote = forecast_.continue_test(booked, test, epoch);
+  if (replaced) add_to_forecast(*replaced);
   return quote;
 }
 
-std::optional<Quote> BookedUsers::try_book(UserId user, const wire::Booking& booking, Epoch epoch) {
+std::optional<Quote> BookedUsers::try_book(UserId user, const wire::Booking& booking,
+                                           ItineraryTest& test, Epoch epoch) {
   BookedLoad booked = decode_booked_load(booking);
-  const std::optional<Quote> quote = try_quote_replacement(user, booking.id(), booked, epoch);
+  const std::optional<Quote> quote = try_quote_replacement(user, booking.id(), booked, test, epoch);
   if (!quote || !quote->verdict.admitted) return quote;
   remove_bookings(user, [&](const Booking& other) { return other.id == booking.id(); });
   add_booking(user, {booking.id(), std::move(booked),
@@ -108,7 +167,8 @@ BookedLoad BookedUsers::make_route(const LedgerEntry& entry, Epoch epoch) const 
 
 std::optional<Quote> BookedUsers::try_quote_route(UserId user, const BookedLoad& route,
                                                   Epoch epoch) {
-  return try_quote_replacement(user, 0, route, epoch);
+  ItineraryTest test;
+  return try_quote_replacement(user, 0, route, test, epoch);
 }
 
 void BookedUsers::update_route(UserId user, const LedgerEntry* entry, Epoch epoch) {
@@ -123,17 +183,24 @@ void BookedUsers::update_route(UserId user, const LedgerEntry* entry, Epoch epoc
   schedule_review(user, epoch);
 }
 
-std::optional<AdmissionReason> BookedUsers::find_cover(const LedgerEntry& entry,
-                                                       Epoch epoch) const {
+std::optional<BookedUsers::Cover> BookedUsers::find_cover(const LedgerEntry& entry,
+                                                          Epoch epoch) const {
   const auto found = users_.find(entry.user);
-  if (found == users_.end() || entry.rain_loss_db > fade_margin_db_) return std::nullopt;
-  for (const Booking& booking : found->second.bookings) {
-    if (covers_load(booking.booked, entry) &&
+  if (found == users_.end()) return std::nullopt;
+  const auto& [bookings, review_epoch, row] = found->second;
+  std::optional<Cover> cover;
+  for (const Booking& booking : bookings) {
+    if ((!cover || !booking.is_unprotected) && covers_load(booking.booked, entry) &&
         (booking.id == 0 || covers_position(booking.booked, entry, epoch))) {
-      return booking.is_unprotected ? AdmissionReason::unprotected : AdmissionReason::none;
+      cover = {booking.is_unprotected ? AdmissionReason::unprotected : AdmissionReason::none};
     }
   }
-  return std::nullopt;
+  if (!cover || bookings.front().id == 0) return cover;
+  // The host's test. Only a terminal that passes it ranks last when the booking ends.
+  cover->rank_epoch = customer::find_booked_epoch(
+      row.booking_list(), entry.terms,
+      to_position(customer::to_lat_lon(customer::get_row_position(row, epoch))), epoch);
+  return cover->rank_epoch > 0 ? cover : std::nullopt;
 }
 
 std::vector<UserId> BookedUsers::advance_epoch(Epoch epoch) {

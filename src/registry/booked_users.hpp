@@ -7,8 +7,8 @@
 
 #include "customer/bookings.hpp"
 #include "customer/wire_terms.hpp"
-#include "forecast/capacity_forecast.hpp"
 #include "protocol/ledger_entry.hpp"
+#include "registry/itinerary_forecast.hpp"
 
 namespace skylease::registry {
 
@@ -19,23 +19,29 @@ using RouteSource = std::shared_ptr<const RouteTable>;
 /// is stored nowhere: it follows from its charge and its route.
 class BookedUsers {
  public:
-  BookedUsers(CapacityForecast& forecast, const Tunables& tunables, RouteSource routes,
-              Time run_end)
-      : forecast_(forecast),
-        fade_margin_db_(tunables.fade_margin_db),
-        routes_(std::move(routes)),
-        end_epoch_(get_epoch(run_end)) {}
+  /// A booking that the terminal is within.
+  struct Cover {
+    AdmissionReason reason = AdmissionReason::none;
+    std::uint32_t rank_epoch = 0;  ///< 0 for a route.
+  };
+
+  BookedUsers(ItineraryForecast& forecast, RouteSource routes, Time run_end)
+      : forecast_(forecast), routes_(std::move(routes)), end_epoch_(get_epoch(run_end)) {}
 
   bool has_bookings(UserId user) const { return users_.contains(user); }
-  /// Sets `BookedLoad::replaced_load` of the bookings of `user`, which has some.
+  /// Sets the open-ended load that the forecast has of `user`, which has bookings. A booking that
+  /// stays in the tile of `load` then counts only with its excess.
   void set_replaced_load(UserId user, const std::optional<AdmissionLoad>& load);
   bool is_empty() const { return users_.empty() && !routes_; }
   /// Returns the sum of the minimums of all bookings that have not ended.
   std::uint64_t get_booked_rate_bps() const { return booked_rate_bps_; }
-  /// Replaces the bookings of a customer.
-  void set_bookings(UserId user, const wire::BookingList& list, Epoch epoch);
+  /// Replaces the bookings of a customer by those of `row`.
+  void set_bookings(const wire::Customer& row, Epoch epoch);
+  /// Replaces what decides whether a customer is within a booking, and keeps its bookings.
+  void set_row(const wire::Customer& row);
   /// Tests `booking` in place of the user's one with its identifier, and keeps it if it fits.
-  std::optional<Quote> try_book(UserId user, const wire::Booking& booking, Epoch epoch);
+  std::optional<Quote> try_book(UserId user, const wire::Booking& booking, ItineraryTest& test,
+                                Epoch epoch);
 
   /// Whether `user` is a generated one that books its route with each minimum.
   bool has_route(UserId user, Epoch epoch) const {
@@ -48,8 +54,8 @@ class BookedUsers {
   /// Makes the route of a generated user follow its charge `entry`. With null, it ends the route.
   void update_route(UserId user, const LedgerEntry* entry, Epoch epoch);
 
-  /// If a booking reserves all that `entry` needs in `epoch`, returns the reason of its admission.
-  std::optional<AdmissionReason> find_cover(const LedgerEntry& entry, Epoch epoch) const;
+  /// Returns the booking that reserves what `entry` needs in `epoch` without rain.
+  std::optional<Cover> find_cover(const LedgerEntry& entry, Epoch epoch) const;
   /// Removes the bookings that have ended. Returns the users whose cover can have changed without a
   /// change of their charge.
   std::vector<UserId> advance_epoch(Epoch epoch);
@@ -59,23 +65,28 @@ class BookedUsers {
     std::uint64_t id = 0;  ///< 0 for a route.
     BookedLoad booked;
     bool is_unprotected = false;
-    BookingHandle handle{};
+    std::uint32_t reserved_bps = 0;  ///< The part of its rate that an open-ended load reserves.
+    std::optional<BookedLoad> charged{};  ///< The remainder, if any. The forecast has it.
+    BookingHandle handle{};               ///< Of `charged`.
   };
 
   struct User {
     std::list<Booking> bookings;  ///< The forecast points into them.
     Epoch review_epoch = 0;
+    wire::Customer row;  ///< Its committed position, itinerary and bookings.
   };
 
+  void add_to_forecast(Booking& booking);
+  void remove_from_forecast(Booking& booking);
   void add_booking(UserId user, Booking booking);
   void remove_bookings(UserId user, const auto& is_removed);
   /// Also forgets a user without bookings.
   void schedule_review(UserId user, Epoch epoch);
   std::optional<Quote> try_quote_replacement(UserId user, std::uint64_t id,
-                                             const BookedLoad& booked, Epoch epoch);
+                                             const BookedLoad& booked, ItineraryTest& test,
+                                             Epoch epoch);
 
-  CapacityForecast& forecast_;
-  double fade_margin_db_;
+  ItineraryForecast& forecast_;
   RouteSource routes_;
   Epoch end_epoch_;
   std::uint64_t booked_rate_bps_ = 0;
@@ -101,7 +112,7 @@ inline AdmissionLoad make_booked_load(const LedgerEntry& entry) {
 BookedLoad decode_booked_load(const wire::Booking& booking);
 /// Whether `booked` reserves the terms of `entry` at its loss without rain.
 bool covers_load(const BookedLoad& booked, const LedgerEntry& entry);
-/// Whether `booked` includes the tile of `entry` in `epoch`.
+/// Whether `booked` can include a part of the tile of `entry` in `epoch`.
 bool covers_position(const BookedLoad& booked, const LedgerEntry& entry, Epoch epoch);
 
 }  // namespace skylease::registry

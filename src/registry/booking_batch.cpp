@@ -9,6 +9,8 @@ namespace skylease::registry {
 namespace {
 
 constexpr std::size_t max_area_count = 200;
+/// Bounds the time by which one task delays holds. It is charged time, which is deterministic.
+constexpr Duration slice_duration = 20ms;
 
 wire::BookingAnswer encode_quote(const Quote& quote) {
   wire::BookingAnswer answer;
@@ -35,13 +37,13 @@ std::optional<wire::BookingAnswer> try_list_areas(CapacityForecast& forecast, Ep
   return answer;
 }
 
-std::optional<Quote> try_quote(const wire::QuoteRequest& request, ChargedForecast& charges,
-                               Epoch epoch) {
+std::optional<Quote> try_quote(const wire::QuoteRequest& request, ItineraryTest& test,
+                               ChargedForecast& charges, Epoch epoch) {
   LedgerEntry entry = make_entry(request);
   if (request.has_itinerary()) {
-    return charges.get_forecast().try_quote_itinerary(
-        {make_booked_load(entry), customer::decode_itinerary(request.itinerary())}, epoch,
-        /*needs_maximums=*/true);
+    test.needs_maximums = true;
+    return charges.get_itinerary_forecast().continue_test(
+        {make_booked_load(entry), customer::decode_itinerary(request.itinerary())}, test, epoch);
   }
   entry.tile = customer::get_position_tile(request.position());
   entry.lat_deg = static_cast<float>(request.position().lat_deg());
@@ -49,36 +51,45 @@ std::optional<Quote> try_quote(const wire::QuoteRequest& request, ChargedForecas
   return charges.get_forecast().try_quote_position(charges.make_load(entry), epoch);
 }
 
-std::optional<Quote> try_book(wire::BookingChange& change, ChargedForecast& charges, Epoch epoch) {
+std::optional<Quote> try_book(wire::BookingChange& change, ItineraryTest& test,
+                              ChargedForecast& charges, Epoch epoch) {
   wire::Booking& booking = *change.mutable_booking();
   booking.set_id(customer::get_booking_id(change));
   booking.set_rank_epoch(std::max<Epoch>(epoch, 1));
-  const std::optional<Quote> quote = charges.try_book(to_id<UserId>(change.user()), booking);
+  const std::optional<Quote> quote = charges.try_book(to_id<UserId>(change.user()), booking, test);
   booking.set_is_unprotected(quote && quote->verdict.reason == AdmissionReason::unprotected);
   return quote;
+}
+
+wire::Customer decode_row(const std::string& bytes) {
+  wire::Customer row;
+  const bool is_parsed = row.ParseFromString(bytes);
+  SKYLEASE_ASSERT(is_parsed);
+  return row;
 }
 
 }  // namespace
 
 void apply_booking_rows(const BookingBatch& batch, ChargedForecast& charges) {
-  wire::Customer row;
-  for (const std::string& bytes : batch.rows) {
-    const bool is_parsed = row.ParseFromString(bytes);
-    SKYLEASE_ASSERT(is_parsed);
-    charges.set_bookings(to_id<UserId>(row.user()), row.booking_list());
-  }
+  for (const std::string& bytes : batch.updated_rows) charges.set_row(decode_row(bytes));
+  for (const std::string& bytes : batch.rows) charges.set_bookings(decode_row(bytes));
 }
 
 void decide_booking_requests(BookingBatch& batch, ChargedForecast& charges, Epoch epoch) {
-  for (auto& [serial, query, answer] : batch.requests) {
+  const std::chrono::nanoseconds work_deadline = get_charged_time() + slice_duration;
+  for (auto& [serial, query, test, is_attempted, answer] : batch.requests) {
     charge_work(Work::forecast_request);
+    is_attempted = true;
+    test->work_deadline = work_deadline;
     if (query.has_list_areas()) {
       answer = try_list_areas(charges.get_forecast(), epoch);
     } else if (const std::optional<Quote> quote =
-                   query.has_quote() ? try_quote(query.quote(), charges, epoch)
-                                     : try_book(*query.mutable_change(), charges, epoch)) {
+                   query.has_quote() ? try_quote(query.quote(), *test, charges, epoch)
+                                     : try_book(*query.mutable_change(), *test, charges, epoch)) {
       answer = encode_quote(*quote);
     }
+    // Without an answer, a step of a scan or rebuild can have run, which is a slice of its own.
+    if (!answer || get_charged_time() >= work_deadline) return;
   }
 }
 

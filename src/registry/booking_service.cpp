@@ -12,7 +12,6 @@ using wire::HostAnswer;
 
 constexpr Duration decision_timeout = 5s;
 constexpr std::size_t max_request_count = 1024;
-/// Bounds the time by which one task delays holds.
 constexpr std::size_t max_requests_per_task = 8;
 /// Keeps a page within one message of the launcher's control channel.
 constexpr std::size_t max_page_bytes = 48'000;
@@ -90,7 +89,9 @@ void BookingService::send_when_visible(const rpc::Ticket& ticket, const HostAnsw
 }
 
 void BookingService::handle_row(const wire::Customer& row) {
-  if (row.is_deleted() && row.has_booking_list()) changed_users_.insert(to_id<UserId>(row.user()));
+  const auto user = to_id<UserId>(row.user());
+  if (row.is_deleted() && row.has_booking_list()) changed_users_.insert(user);
+  if (row.booking_list().bookings_size() > 0) updated_users_.insert(user);
 }
 
 bool BookingService::try_start_change(Request& request) {
@@ -165,19 +166,23 @@ BookingBatch BookingService::take_batch() {
   BookingBatch batch;
   for (const UserId user : std::exchange(changed_users_, {}))
     batch.rows.emplace_back(environment_.table.get_rows().get_encoded_row(user));
+  for (const UserId user : std::exchange(updated_users_, {}))
+    batch.updated_rows.emplace_back(environment_.table.get_rows().get_encoded_row(user));
   for (Request& request : requests_) {
     if (batch.requests.size() == max_requests_per_task) break;
-    request.is_in_task = request.is_started;
-    if (request.is_started) batch.requests.push_back({request.serial, request.query});
+    // `handle_timer` ends only a request that is in no task.
+    request.is_in_task = request.is_started && environment_.get_time() < request.deadline;
+    if (request.is_in_task) batch.requests.push_back({request.serial, request.query, request.test});
   }
   return batch;
 }
 
 void BookingService::finish_batch(BookingBatch& batch) {
-  for (const auto& [serial, query, answer] : batch.requests) {
+  for (const auto& [serial, query, test, is_attempted, answer] : batch.requests) {
     const auto request = std::ranges::find(requests_, serial, &Request::serial);
     request->is_in_task = false;
-    // One that waits for a scan delays no other.
+    if (!is_attempted) continue;
+    // Requests take their slices in turn.
     if (!answer) {
       requests_.splice(requests_.end(), requests_, request);
       continue;

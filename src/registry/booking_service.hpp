@@ -32,6 +32,7 @@ class BookingService {
     Time deadline{};
     std::uint64_t serial = 0;
     bool is_started = false;  ///< It needs the forecast, and is not behind another of its user.
+    std::shared_ptr<ItineraryTest> test = std::make_shared<ItineraryTest>();
     bool is_in_task = false;
   };
 
@@ -52,6 +53,7 @@ class BookingService {
   std::uint64_t last_serial_ = 0;
   std::set<UserId> busy_users_;     ///< With a change that is started, and not applied.
   std::set<UserId> changed_users_;  ///< The forecast can differ from their rows.
+  std::set<UserId> updated_users_;  ///< Likewise, but not in their bookings.
   bool has_inherited_ = false;
 };
 

@@ -31,10 +31,22 @@ AdmissionLoad ChargedForecast::make_load(const LedgerEntry& entry) {
                             {entry.lat_deg, entry.lon_deg});
 }
 
-void ChargedForecast::count_load(Charge& charge, const std::optional<AdmissionLoad>& load) {
+void ChargedForecast::count_load(Charge& charge, const std::optional<AdmissionLoad>& load,
+                                 bool is_booked) {
+  if (charge.load && !charge.is_booked) itineraries_.update_later_load(*charge.load, -1);
+  if (load && !is_booked) itineraries_.update_later_load(*load, 1);
   if (charge.load) charged_rate_bps_ -= charge.load->terms.min_rate_bps;
   if (load) charged_rate_bps_ += load->terms.min_rate_bps;
   charge.load = load;
+  charge.is_booked = is_booked;
+}
+
+void ChargedForecast::copy_loads(CapacityForecast& target) const {
+  for (const auto& [region, own] : regions_) {
+    for (const auto& [user, charge] : own.charges) {
+      if (charge.load && !charge.is_booked) target.add_load(*charge.load);
+    }
+  }
 }
 
 void ChargedForecast::replace_load(Charge& charge, const std::optional<AdmissionLoad>& load,
@@ -42,8 +54,7 @@ void ChargedForecast::replace_load(Charge& charge, const std::optional<Admission
   if (charge.load == load && charge.is_booked == is_booked) return;
   if (charge.load && !charge.is_booked) forecast_.remove_load(*charge.load);
   if (load && !is_booked) forecast_.add_load(*load);
-  charge.is_booked = is_booked;
-  count_load(charge, load);
+  count_load(charge, load, is_booked);
 }
 
 void ChargedForecast::update_load(Charge& charge) {
@@ -52,9 +63,14 @@ void ChargedForecast::update_load(Charge& charge) {
       has_destination(entry) ? find_charge(entry.destination, entry.user) : nullptr;
   const bool is_superseded =
       arrival && arrival != &charge && arrival->entry.get_version() >= entry.get_version();
+  // A booking reserves only the fade margin.
   replace_load(charge, is_superseded ? std::nullopt : std::optional(make_load(entry)),
-               bookings_.find_cover(entry, epoch_).has_value());
+               entry.rain_loss_db <= fade_margin_db_ && bookings_.find_cover(entry, epoch_));
   update_replaced_load(entry.user);
+}
+
+void ChargedForecast::update_loads(UserId user) {
+  for (Charge* const charge : list_charges(user)) update_load(*charge);
 }
 
 void ChargedForecast::update_replaced_load(UserId user) {
@@ -76,21 +92,28 @@ boost::container::small_vector<ChargedForecast::Charge*, 2> ChargedForecast::lis
   return charges;
 }
 
-void ChargedForecast::set_bookings(UserId user, const wire::BookingList& list) {
-  bookings_.set_bookings(user, list, epoch_);
-  for (Charge* const charge : list_charges(user)) update_load(*charge);
+void ChargedForecast::set_bookings(const wire::Customer& row) {
+  bookings_.set_bookings(row, epoch_);
+  update_loads(to_id<UserId>(row.user()));
+}
+
+void ChargedForecast::set_row(const wire::Customer& row) {
+  bookings_.set_row(row);
+  update_loads(to_id<UserId>(row.user()));
 }
 
 // A terminal needs either its booking or the capacity at its present position, but never both.
-std::optional<Quote> ChargedForecast::try_book(UserId user, wire::Booking& booking) {
+std::optional<Quote> ChargedForecast::try_book(UserId user, wire::Booking& booking,
+                                               ItineraryTest& test) {
   const auto charges = list_charges(user);
   for (Charge* const charge : charges) {
     booking.set_loss_db(charge->entry.loss_db);
     booking.set_uplink_loss_db(charge->entry.uplink_loss.to_db());
     replace_load(*charge, std::nullopt);
   }
-  const std::optional<Quote> quote = bookings_.try_book(user, booking, epoch_);
+  const std::optional<Quote> quote = bookings_.try_book(user, booking, test, epoch_);
   for (Charge* const charge : charges) update_load(*charge);
+  if (!quote) itineraries_.exclude_growth(test);
   return quote;
 }
 
@@ -113,7 +136,7 @@ void ChargedForecast::store_charge(RegionId region, const LedgerEntry& entry,
     sources_.erase({user, region});
     departures_.erase({charge.entry.destination, user, region});
   }
-  if (added_load) count_load(charge, added_load);
+  if (added_load) count_load(charge, added_load, /*is_booked=*/false);
   if (is_charge(entry)) {
     charge.entry = entry;
     charge.reading_count = own.reading_count;
@@ -211,19 +234,33 @@ void ChargedForecast::end_departure(const LedgerEntry& departure) {
 }
 
 // No other request may see the capacity of the old terms as free, so each has a call of its own.
-std::optional<AdmissionVerdict> ChargedForecast::admit_increase(RegionId region,
-                                                                const LedgerEntry& request,
-                                                                Charge& charge, Epoch epoch) {
+std::optional<AdmissionVerdict> ChargedForecast::admit_replacement(RegionId region,
+                                                                   const LedgerEntry& request,
+                                                                   Charge* charge, Epoch epoch) {
   const AdmissionLoad load = make_load(request);
-  replace_load(charge, std::nullopt);
+  if (charge) replace_load(*charge, std::nullopt);
+  if (bookings_.has_bookings(request.user)) bookings_.set_replaced_load(request.user, load);
   const std::optional<AdmissionVerdict> verdict =
       forecast_.admit_requests({&load, 1}, epoch).front();
   if (verdict && verdict->admitted) {
-    change_charge(region, make_hold(request, &charge.entry), load);
+    change_charge(region, make_hold(request, charge ? &charge->entry : nullptr), load);
   } else {
-    update_load(charge);
+    if (charge) update_load(*charge);
+    update_replaced_load(request.user);
   }
   return verdict;
+}
+
+std::optional<BookedUsers::Cover> ChargedForecast::find_request_cover(
+    const LedgerEntry& request) const {
+  const std::optional<BookedUsers::Cover> cover = bookings_.find_cover(request, epoch_);
+  const bool lacks_protection =
+      cover && request.terms.require_protection && cover->reason == AdmissionReason::unprotected;
+  return lacks_protection ? std::nullopt : cover;
+}
+
+std::uint32_t ChargedForecast::find_booked_epoch(const LedgerEntry& request) const {
+  return find_request_cover(request).value_or(BookedUsers::Cover{}).rank_epoch;
 }
 
 void ChargedForecast::hold_booked_request(RegionId region, const LedgerEntry& request) {
@@ -255,14 +292,14 @@ std::vector<std::optional<AdmissionVerdict>> ChargedForecast::admit_requests(
       if (route_count++ >= max_routes_per_call) continue;
       verdicts[index] = admit_route(region, request, bookings_.make_route(request, epoch_));
       if (!verdicts[index]) route_count = max_routes_per_call;
-    } else if (const auto reason = bookings_.find_cover(request, epoch_)) {
+    } else if (const auto cover = find_request_cover(request)) {
       hold_booked_request(region, request);
-      verdicts[index] = {true, *reason};
-    } else if (!charge) {
+      verdicts[index] = {true, cover->reason};
+    } else if (!charge && !bookings_.has_bookings(request.user)) {
       loads.push_back(make_load(request));
       indexes.push_back(index);
     } else if (has_time) {
-      verdicts[index] = admit_increase(region, request, *charge, epoch);
+      verdicts[index] = admit_replacement(region, request, charge, epoch);
       has_time = verdicts[index].has_value();
     }
   }
@@ -277,9 +314,7 @@ std::vector<std::optional<AdmissionVerdict>> ChargedForecast::admit_requests(
 
 void ChargedForecast::advance_bookings(Epoch epoch) {
   epoch_ = epoch;
-  for (const UserId user : bookings_.advance_epoch(epoch)) {
-    for (Charge* const charge : list_charges(user)) update_load(*charge);
-  }
+  for (const UserId user : bookings_.advance_epoch(epoch)) update_loads(user);
 }
 
 void ChargedForecast::advance_epoch(Epoch epoch) {
@@ -289,6 +324,7 @@ void ChargedForecast::advance_epoch(Epoch epoch) {
     }
   }
   forecast_.advance_epoch(epoch);
+  itineraries_.advance_epoch(epoch);
 }
 
 }  // namespace skylease::registry

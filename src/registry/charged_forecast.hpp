@@ -21,7 +21,10 @@ class ChargedForecast {
                   RouteSource routes = {})
       : forecast_(network, tunables, horizon),
         cells_(network, horizon),
-        bookings_(forecast_, tunables, std::move(routes), horizon.end) {}
+        fade_margin_db_(tunables.fade_margin_db),
+        itineraries_(network, tunables, horizon, forecast_,
+                     std::bind_front(&ChargedForecast::copy_loads, this)),
+        bookings_(itineraries_, std::move(routes), horizon.end) {}
   ChargedForecast(const ChargedForecast&) = delete;
   ChargedForecast& operator=(const ChargedForecast&) = delete;
 
@@ -46,14 +49,18 @@ class ChargedForecast {
 
   /// Sets the epoch that decides which charges a booking covers. Call it before the other methods.
   void advance_bookings(Epoch epoch);
+  /// Returns the rank epoch of the booking that grants the hold `request`, or 0.
+  std::uint32_t find_booked_epoch(const LedgerEntry& request) const;
   // See `BookedUsers` for these.
-  void set_bookings(UserId user, const wire::BookingList& list);
+  void set_bookings(const wire::Customer& row);
+  void set_row(const wire::Customer& row);
   /// A user that is charged books at its measured loss.
-  std::optional<Quote> try_book(UserId user, wire::Booking& booking);
+  std::optional<Quote> try_book(UserId user, wire::Booking& booking, ItineraryTest& test);
   AdmissionLoad make_load(const LedgerEntry& entry);
 
   Changes take_changes() { return std::exchange(changes_, {}); }
   CapacityForecast& get_forecast() { return forecast_; }
+  ItineraryForecast& get_itinerary_forecast() { return itineraries_; }
   /// Returns the sum of the minimums that the forecast has.
   std::uint64_t get_charged_rate_bps() const { return charged_rate_bps_; }
   std::uint64_t get_booked_rate_bps() const { return bookings_.get_booked_rate_bps(); }
@@ -72,7 +79,8 @@ class ChargedForecast {
   };
 
   Charge* find_charge(RegionId region, UserId user);
-  void count_load(Charge& charge, const std::optional<AdmissionLoad>& load);
+  void count_load(Charge& charge, const std::optional<AdmissionLoad>& load, bool is_booked);
+  void copy_loads(CapacityForecast& target) const;
   void replace_load(Charge& charge, const std::optional<AdmissionLoad>& load,
                     bool is_booked = false);
   /// Returns the charges of `user` in all regions.
@@ -81,7 +89,9 @@ class ChargedForecast {
   std::optional<AdmissionVerdict> admit_route(RegionId region, const LedgerEntry& request,
                                               const BookedLoad& route);
   void hold_booked_request(RegionId region, const LedgerEntry& request);
+  std::optional<BookedUsers::Cover> find_request_cover(const LedgerEntry& request) const;
   void update_load(Charge& charge);
+  void update_loads(UserId user);
   void update_replaced_load(UserId user);
   /// Returns the regions whose charges of `user` name a destination.
   boost::container::small_vector<RegionId, 2> list_sources(UserId user) const;
@@ -91,11 +101,14 @@ class ChargedForecast {
   void change_charge(RegionId region, const LedgerEntry& entry,
                      const std::optional<AdmissionLoad>& added_load = std::nullopt);
   void end_charge(RegionId region, LedgerEntry entry);
-  std::optional<AdmissionVerdict> admit_increase(RegionId region, const LedgerEntry& request,
-                                                 Charge& charge, Epoch epoch);
+  /// Tests `request` in place of the user's `charge`, which can be null, and of its bookings there.
+  std::optional<AdmissionVerdict> admit_replacement(RegionId region, const LedgerEntry& request,
+                                                    Charge* charge, Epoch epoch);
 
   CapacityForecast forecast_;
   forecast::CellLocator cells_;
+  double fade_margin_db_;
+  ItineraryForecast itineraries_;
   BookedUsers bookings_;
   Epoch epoch_ = 0;
   std::map<RegionId, RegionCharges> regions_;

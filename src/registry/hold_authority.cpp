@@ -7,6 +7,8 @@ namespace {
 
 /// A shorter run ends within the orbit for which its minimums were admitted.
 constexpr Duration min_monitored_run_duration = 1h;
+/// While holds are requested, quotes and bookings get one slice in this time.
+constexpr Epoch max_slice_delay_epochs = 1;
 /// Leaves room for one more row, and for the other fields of a Raft entry.
 constexpr std::size_t change_budget_bytes = raft::max_entry_bytes - 192;
 
@@ -79,8 +81,9 @@ void HoldAuthority::decide_requests(std::span<const RegionId> unread_regions, Ho
     request_serials_[request.region].erase(request.entry.user);
     if (verdict->bottleneck.kind != BottleneckKind::none)
       batch.refusals.push_back({request.entry.user, request.entry.sequence, verdict->bottleneck});
-    batch.results[request.region].verdicts.push_back(
-        {request.entry.user, request.call_number, verdict->admitted, verdict->reason});
+    batch.results[request.region].verdicts.push_back({request.entry.user, request.call_number,
+                                                      verdict->admitted, verdict->reason,
+                                                      charges_.find_booked_epoch(request.entry)});
   }
 }
 
@@ -115,7 +118,13 @@ void HoldAuthority::run_batch(HoldBatch& batch) {
   const std::vector<RegionId> unread_regions = list_unread_regions(epoch_);
   is_complete_ = unread_regions.empty();
   decide_requests(unread_regions, batch);
-  if (is_complete_) decide_booking_requests(batch.bookings, charges_, epoch_);
+  const bool has_requests = !requests_.empty();
+  // A verdict is sent when its task ends, so quotes yield to it, though not for ever.
+  const bool yields = has_requests && epoch_ < last_slice_epoch_ + max_slice_delay_epochs;
+  if (is_complete_ && !yields) {
+    decide_booking_requests(batch.bookings, charges_, epoch_);
+    last_slice_epoch_ = epoch_;
+  }
   encode_changes(batch);
   batch.unread_ledger_count = unread_regions.size();
   batch.charged_rate_bps = charges_.get_charged_rate_bps();

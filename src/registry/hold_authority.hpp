@@ -81,6 +81,7 @@ class HoldAuthority {
   std::uint32_t network_revision_ = network_.revision;
   std::set<RegionId> read_regions_;
   Epoch epoch_ = std::numeric_limits<Epoch>::min();
+  Epoch last_slice_epoch_ = std::numeric_limits<Epoch>::min();  ///< Of quotes and bookings.
   /// In order of arrival. One whose serial is not in `request_serials_` was cancelled.
   std::vector<Request> requests_;
   std::map<RegionId, boost::unordered_flat_map<UserId, std::uint64_t>> request_serials_;

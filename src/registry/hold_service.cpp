@@ -90,7 +90,11 @@ void HoldService::answer_open_call(Session& session) {
   // A verdict has a fifth of the bytes of a charge.
   for (std::size_t count = 0; count < 5 * max_charge_rows_per_call && !session.verdicts.empty();
        ++count, session.verdicts.pop_front()) {
-    append_row(*reply.mutable_verdicts(), session.verdicts.front());
+    const HoldVerdict& verdict = session.verdicts.front();
+    append_row(*reply.mutable_verdicts(), verdict);
+    if (verdict.booked_epoch == 0) continue;
+    reply.mutable_booked_epochs()->Resize(static_cast<int>(count), 0);
+    reply.add_booked_epochs(verdict.booked_epoch);
   }
   for (const LedgerEntry& departure : std::exchange(session.inquiries, {}))
     append_row(*reply.mutable_inquiries(), departure);

@@ -3,34 +3,15 @@
 
 #include <optional>
 
-#include "customer/bookings.hpp"
-#include "topology/network.hpp"
+#include "customer/follower.hpp"
 
 namespace skylease::terminal_host {
+
+using customer::Follower;
 
 inline bool has_journey(const wire::Customer& row) {
   return row.has_itinerary() || row.has_booking_list();
 }
-
-/// The positions of a terminal that follows an itinerary. It moves in steps of a few seconds.
-class Follower {
- public:
-  /// `row` has an itinerary.
-  explicit Follower(const wire::Customer& row);
-
-  wire::TerminalPosition get_position(Epoch epoch) const;
-  /// Returns the first step after `epoch` that can move the terminal, if there is one.
-  std::optional<Epoch> find_next_step(Epoch epoch) const;
-  /// Returns the step that entered the tile and cells of the position in `epoch`, or 0 if none did.
-  Epoch find_last_entry(const Network& network, Epoch epoch) const;
-
- private:
-  Epoch get_step_start(Epoch epoch) const;
-
-  Itinerary itinerary_;
-  Epoch step_epochs_ = 0;
-  Epoch phase_epochs_ = 0;
-};
 
 /// Sets the `booked_epoch` of `row` for `epoch`. If it has left the booking of `previous_epoch`, it
 /// ranks as an arrival.

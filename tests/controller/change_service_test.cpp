@@ -46,6 +46,15 @@ TEST_F(ChangeServiceTest, IncreaseRanksAsANewAdmissionAndSurvivesAFailover) {
   EXPECT_EQ(request_answer(outdated).terms, request.terms);
 }
 
+TEST_F(ChangeServiceTest, HigherUplinkMinimumLowersTheRankAtTheSamePairedRate) {
+  AdmissionRequest request = make_request(0, 2);
+  request.terms.set_rates({first_answer.terms.min_rate_bps, 0, min_rate_bps}, default_uplink_ratio);
+  const Answer answer = request_answer(request);
+  EXPECT_EQ(answer.terms, request.terms);
+  EXPECT_EQ(answer.terms.min_rate_bps, first_answer.terms.min_rate_bps);
+  EXPECT_GT(answer.token.value().admission_epoch, first_answer.token.value().admission_epoch);
+}
+
 TEST_F(ChangeServiceTest, RefusedIncreaseKeepsTheTermsTheRankAndTheCapacity) {
   fill_tile();
   const Answer answer = request_answer(make_request(0, 2, 16 * min_rate_bps));

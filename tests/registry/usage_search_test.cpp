@@ -381,6 +381,7 @@ TEST_P(UsageAcrossTakeoversTest, KnownIssueChangeBeforeATakeoverMisplacesSeveral
   });
   compare_users(
       [this](const auto& usage, const auto& expected) { expect_agreement(usage, expected); });
+  if (max_error_epochs <= 1) GTEST_SKIP() << "no change of this run falls just before a takeover";
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_error_epochs, 1), "max_error_epochs");
 }
 

@@ -129,13 +129,17 @@ bool TermsReplay::may_have_raised_minimum(const AdmissionRecord& row) const {
       acknowledgement_->sequence + 1 < first_request_sequence_) {
     return true;
   }
-  std::uint32_t lowest_bps = acknowledgement_->min_rate_bps;
+  const AdmissionRecord* previous = &*acknowledgement_;
+  const auto exceeds_previous = [&](const AdmissionRecord& next) {
+    return next.min_rate_bps > previous->min_rate_bps ||
+           next.rates.min_uplink_bps > previous->rates.min_uplink_bps;
+  };
   for (const AdmissionRecord& request : unacknowledged_requests_) {
     if (request.sequence >= row.sequence) continue;
-    if (request.min_rate_bps > lowest_bps) return true;
-    lowest_bps = request.min_rate_bps;
+    if (exceeds_previous(request)) return true;
+    previous = &request;
   }
-  return row.min_rate_bps > lowest_bps;
+  return exceeds_previous(row);
 }
 
 bool TermsReplay::may_state_unrecorded_terms(const AdmissionRecord& row) const {
