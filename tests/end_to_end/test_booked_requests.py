@@ -32,8 +32,8 @@ def test_booked_requests_are_granted_in_an_overfull_port(program, tmp_path):
         assert state.admission in ("admitted", "suspended")
         # Without its booked rank, the ferry would wait behind the suspended visitors.
         time.sleep(2)
-        ferry.wait_until(lambda state: state.admission == "admitted"
-                         and sum(link.rate_bps for link in state.links) >= TERMS["min_rate_bps"], 20)
+        ferry.wait_until(lambda state: state.admission == "admitted" and sum(
+            link.rate_bps for link in state.links) >= TERMS["min_rate_bps"], 20)
         cluster.run_command("down")
         for report in cluster.check_safety():
             assert report["violations"]["lost_admission"] == 0
