@@ -56,7 +56,8 @@ Floor ClaimState::get_held_floor(const Link& link) const {
   const Floor units{grant.beam, grant.cqi, count_units(grant)};
   const Floor claimed = pending->claim.floor;
   if (pending->claim.is_minimum() && !pending->is_refused &&
-      units.get_units_on_beam(claimed.beam) >= claimed.unit_count) {
+      units.get_units_on_beam(claimed.beam) >= claimed.unit_count &&
+      (!pending->needs_backhaul || pending->guaranteed_epoch)) {
     return claimed;
   }
   if ((pending->is_granted || pending->is_refused) &&
@@ -65,6 +66,14 @@ Floor ClaimState::get_held_floor(const Link& link) const {
   Floor floor = pending->previous_floor;
   floor.unit_count = std::min<int>(floor.unit_count, units.get_units_on_beam(floor.beam));
   return floor;
+}
+
+bool ClaimSender::exceeds_backhaul(const Link& link, Floor floor) const {
+  const BackhaulRoom* room = rooms_.find_backhaul_room(link.node);
+  const Bandwidth bandwidth = link.grant.bandwidth;
+  return room && floor.cqi > link.grant.cqi &&
+         get_rate_bps(floor, bandwidth) - get_rate_bps(link.grant.get_floor(), bandwidth) >
+             std::max<std::int64_t>(room->free_bps, 0);
 }
 
 void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim claim) {
@@ -122,8 +131,8 @@ void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim 
     claims.erase(previous);
   }
   if (reverses_claim) outdated_epoch = get_last_unaffected_epoch(clock_.get_time());
-  claims.push_back(
-      {node, claim, false, get_next_request_time(), expiry, false, outdated_epoch, previous_floor});
+  claims.push_back({node, claim, false, get_next_request_time(), expiry, false, outdated_epoch,
+                    previous_floor, link && exceeds_backhaul(*link, claim.floor)});
   reviews_.schedule_review(terminal.user, expiry);
 }
 

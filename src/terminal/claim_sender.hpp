@@ -24,6 +24,7 @@ struct PendingClaim {
   /// Maps up to this epoch can show a floor that an earlier claim or release has replaced.
   Epoch outdated_epoch = initial_epoch;
   Floor previous_floor;                   ///< What the link holds until the node grants `claim`.
+  bool needs_backhaul = false;            ///< See `ClaimSender::exceeds_backhaul`.
   std::optional<Epoch> guaranteed_epoch;  ///< Of the map that is certain to have the floor.
 };
 
@@ -121,6 +122,9 @@ class ClaimSender {
     Time last_send_time{};
   };
 
+  /// True if `floor` raises the CQI of `link` for more than the free rate of the node's backhaul.
+  /// The node then does not grant it at once, even if `link` has its units.
+  bool exceeds_backhaul(const Link& link, Floor floor) const;
   void set_transmission_count(AccessNodeId node, int min_count);
   /// Returns false if a request to `node` must wait.
   bool try_count_request(AccessNodeId node);

@@ -8,17 +8,23 @@
 namespace skylease::terminal {
 namespace {
 
-int get_own_units(const BeamOption& option) { return option.own_units; }
-
 /// Lowers `unit_count` to what the terminal's floor and a further `rate_bps` of the backhaul carry.
 int limit_to_backhaul(const BeamOption& option, int unit_count, std::int64_t rate_bps) {
   const std::int64_t unit_rate_bps = get_unit_rate_bps(option.cqi, option.bandwidth);
-  const std::int64_t own_bps =
-      option.held_bps > 0 ? option.held_bps : option.own_units * unit_rate_bps;
+  // The node counts the terminal's floor at its own CQI, which can be below `option.cqi`.
+  const std::int64_t floor_bps =
+      std::int64_t{option.own_units} * get_unit_rate_bps(option.get_own_cqi(), option.bandwidth);
+  const std::int64_t own_bps = option.held_bps > 0 ? option.held_bps : floor_bps;
   const std::int64_t added_bps =
       std::max<std::int64_t>(rate_bps - option.claimed_units * unit_rate_bps, 0);
-  return static_cast<int>(std::clamp<std::int64_t>((own_bps + added_bps) / unit_rate_bps,
-                                                   option.own_units, unit_count));
+  return static_cast<int>(
+      std::min<std::int64_t>(std::max(own_bps + added_bps, floor_bps) / unit_rate_bps, unit_count));
+}
+
+/// Returns the units of the terminal's floor that it can keep at `option.cqi` without preemption.
+int get_own_units(const BeamOption& option) {
+  return option.backhaul ? limit_to_backhaul(option, option.own_units, option.backhaul->free_bps)
+                         : option.own_units;
 }
 
 int get_unpreempted_units(const BeamOption& option) {
@@ -97,7 +103,7 @@ FloorParts complete_on_beam(const FloorNeed& need, std::span<const BeamOption> o
                             const BeamOption& option, int max_units) {
   PartBuilder builder(need);
   const auto get_kept_units = [&](const BeamOption& other) {
-    return other.node == option.node ? 0 : other.own_units;
+    return other.node == option.node ? 0 : get_own_units(other);
   };
   builder.add_best_parts(options, need.max_part_count - 1, get_kept_units, get_own_units);
   builder.add_part(option, max_units);
@@ -129,6 +135,17 @@ void trim_parts(FloorParts& parts, std::uint32_t rate_bps) {
   parts.erase(std::remove_if(parts.begin(), parts.end(),
                              [](const FloorPart& part) { return part.floor.is_empty(); }),
               parts.end());
+}
+
+void set_own_floor(BeamOption& option, Floor floor) {
+  option.own_units = floor.unit_count;
+  option.own_cqi = floor.cqi;
+  // At a higher CQI, the whole units within the backhaul could carry less than `floor` does.
+  if (option.backhaul && floor.cqi > 0 && floor.cqi < option.cqi &&
+      get_rate_bps({option.beam, option.cqi, static_cast<std::uint16_t>(get_own_units(option))},
+                   option.bandwidth) < get_rate_bps(floor, option.bandwidth)) {
+    option.cqi = floor.cqi;
+  }
 }
 
 FloorParts find_free_floors(const FloorNeed& need, std::span<const BeamOption> options) {

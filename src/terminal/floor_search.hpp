@@ -1,6 +1,7 @@
 // Chooses the floors that carry one minimum.
 #pragma once
 
+#include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <optional>
 #include <span>
@@ -12,6 +13,8 @@ namespace skylease::terminal {
 
 /// A beam on which a terminal could claim units.
 struct BeamOption {
+  Cqi get_own_cqi() const { return own_cqi > 0 ? std::min(own_cqi, cqi) : cqi; }
+
   AccessNodeId node{};
   BeamIndex beam = 0;
   Cqi cqi = 0;
@@ -27,7 +30,12 @@ struct BeamOption {
   const BackhaulRoom* backhaul = nullptr;  ///< Null without a known limit.
   std::int64_t held_bps = 0;               ///< Of the terminal's floor on any beam of the node.
   int claimed_units = 0;  ///< Of the host's claims on this beam that `backhaul` does not count yet.
+  Cqi own_cqi = 0;        ///< Of `own_units`. 0 stands for `cqi`.
 };
+
+/// Records that the terminal has `floor` on the beam of `option`. Lowers `option.cqi` to that of
+/// `floor` if the backhaul leaves no rate for the higher one.
+void set_own_floor(BeamOption& option, Floor floor);
 
 struct FloorNeed {
   std::uint32_t rate_bps = 0;

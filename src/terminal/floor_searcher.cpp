@@ -121,12 +121,13 @@ std::span<const BeamOption> FloorSearcher::list_options(const Terminal& terminal
   for (BeamOption& option : options) {
     const FloorView* view = floors.find_floor(option.node);
     if (view && view->floor.beam == option.beam) {
-      option.own_units = view->floor.unit_count;
       if (view->is_durable || (tops_up && view->working_bps > 0))
         option.cqi = std::max(option.cqi, view->floor.cqi);
+      set_own_floor(option, view->floor);
     } else if (const Link* link = view ? nullptr : terminal.find_link(option.node);
-               link && link->grant.floor.kind == FloorKind::copy) {
-      option.own_units = link->grant.get_floor().get_units_on_beam(option.beam);
+               link && link->grant.floor.kind == FloorKind::copy &&
+               link->grant.beam == option.beam) {
+      set_own_floor(option, link->grant.get_floor());
     }
   }
   return options;

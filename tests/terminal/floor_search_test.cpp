@@ -61,6 +61,27 @@ TEST(FloorSearch, PreemptsTheLowestRankAndNoHigherOne) {
   EXPECT_THAT(find_preempting_floors(make_need(261), options), IsEmpty());
 }
 
+TEST(FloorSearch, OwnFloorGainsNoRateBeyondTheBackhaulAtAHigherCqi) {
+  const Floor floor{0, default_cqi - 3, 100};
+  const std::int64_t floor_bps = get_rate_bps(floor, {});
+  for (const std::int64_t free_bps : {0, 10'000, 500'000}) {
+    const BackhaulRoom room{free_bps};
+    std::vector options{make_option(0, 5000), make_option(1, 60)};
+    options[0].backhaul = &room;
+    options[0].held_bps = floor_bps;
+    set_own_floor(options[0], floor);
+    const FloorNeed need = make_need(100);
+    std::int64_t rate_bps = 0;
+    for (const FloorPart& part : find_free_floors(need, options)) {
+      rate_bps += get_rate_bps(part.floor, {});
+      if (part.node != options[0].node) continue;
+      EXPECT_THAT(get_rate_bps(part.floor, {}),
+                  testing::AllOf(testing::Ge(floor_bps), testing::Le(floor_bps + free_bps)));
+    }
+    EXPECT_GE(rate_bps, need.rate_bps) << free_bps;
+  }
+}
+
 TEST(FloorSearch, UnitsOfAPendingPreemptionAreNotObtainable) {
   const std::vector<RankedUnits> ranks{{make_rank(70), 100}};
   const std::vector options{make_option(0, -60, 0, ranks)};
