@@ -62,6 +62,14 @@ Json describe_last_bottleneck(const Network& network, const wire::UserSnapshot& 
   return describe_bottleneck(network, snapshot.bottleneck());
 }
 
+/// A customer's row can replace the terminal type of its population.
+UserProfile get_profile(const Deployment& deployment, const wire::UserSnapshot& snapshot) {
+  UserProfile profile = deployment.world.get_user(to_id<UserId>(snapshot.user()));
+  if (snapshot.terminal_type_number() > 0)
+    profile.terminal_type_number = static_cast<std::uint8_t>(snapshot.terminal_type_number());
+  return profile;
+}
+
 }  // namespace
 
 Json describe_reason(std::uint32_t reason) {
@@ -78,15 +86,23 @@ Json describe_bottleneck(const Network& network, const wire::Bottleneck& stored)
 
 double round_to_microdegree(double angle_deg) { return std::round(angle_deg * 1e6) / 1e6; }
 
-AdmissionReason get_current_reason(forecast::ProtectionCache& protection,
+AdmissionReason get_current_reason(const Deployment& deployment,
+                                   forecast::ProtectionCache& protection,
                                    const wire::UserSnapshot& snapshot) {
   if (snapshot.state() != "admitted" && snapshot.state() != "suspended")
     return to_id<AdmissionReason>(snapshot.reason());
-  const bool is_unprotected =
-      snapshot.terms().min_rate_bps() > 0 &&
-      !protection.is_protected({snapshot.position().lat_deg(), snapshot.position().lon_deg()},
-                               get_epoch(Time(snapshot.time_us())));
-  return is_unprotected ? AdmissionReason::unprotected : AdmissionReason::none;
+  if (snapshot.terms().min_rate_bps() == 0) return AdmissionReason::none;
+  const UserProfile profile = get_profile(deployment, snapshot);
+  const Network& network = deployment.network;
+  const AdmissionLoad load{
+      .terms = customer::to_service_terms(snapshot.terms()),
+      .loss_db = round_up_loss(profile.get_lasting_loss_db(network)),
+      .uplink_loss = UplinkLoss::from_db(
+          network.get_terminal_type(profile.terminal_type_number).get_uplink_loss_db())};
+  return protection.is_protected({snapshot.position().lat_deg(), snapshot.position().lon_deg()},
+                                 get_epoch(Time(snapshot.time_us())), load)
+             ? AdmissionReason::none
+             : AdmissionReason::unprotected;
 }
 
 Json describe_terms(const wire::TerminalTerms& terms) {
@@ -106,10 +122,7 @@ Json describe_terminal(ClusterView& view, const wire::UserSnapshot& snapshot) {
   const Deployment& deployment = view.get_deployment();
   const std::size_t population_index =
       deployment.world.get_population_index(to_id<UserId>(snapshot.user()));
-  const std::size_t type_number =
-      snapshot.terminal_type_number() > 0
-          ? snapshot.terminal_type_number()
-          : deployment.world.get_user(to_id<UserId>(snapshot.user())).terminal_type_number;
+  const std::size_t type_number = get_profile(deployment, snapshot).terminal_type_number;
   Json links = Json::array();
   for (const wire::LinkSnapshot& link : snapshot.links()) {
     // The terminal's machine can have loaded a newer network.
@@ -124,7 +137,8 @@ Json describe_terminal(ClusterView& view, const wire::UserSnapshot& snapshot) {
       {"population", deployment.scenario.populations[population_index].name},
       {"terminal_type", encode_optional(deployment.network.get_terminal_type(type_number).name)},
       {"admission", snapshot.state()},
-      {"reason", describe_reason(to_index(get_current_reason(view.get_protection(), snapshot)))}};
+      {"reason",
+       describe_reason(to_index(get_current_reason(deployment, view.get_protection(), snapshot)))}};
   state.update(describe_terms(snapshot.terms()));
   state.update(Json{{"change_pending", snapshot.is_changing()},
                     {"change_refusal", describe_reason(snapshot.change_refusal())},

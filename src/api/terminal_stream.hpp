@@ -14,7 +14,8 @@ double round_to_microdegree(double angle_deg);
 
 /// For an admitted user, returns whether it is `unprotected` at the position and time of
 /// `snapshot`. Otherwise returns the reason of its last answer.
-AdmissionReason get_current_reason(forecast::ProtectionCache& protection,
+AdmissionReason get_current_reason(const Deployment& deployment,
+                                   forecast::ProtectionCache& protection,
                                    const wire::UserSnapshot& snapshot);
 
 /// Returns the `TerminalState` of openapi.yaml.

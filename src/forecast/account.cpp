@@ -35,6 +35,28 @@ double TileAccount::get_required(const SatelliteLoad& load) const {
   return std::max(load.minimum, outlook.surviving_fraction * (load.minimum + copies + backup));
 }
 
+double TileAccount::get_restricted_load(SnrBin min_bin) const {
+  if (quota.restricted.get_highest_min_bin(demand) == 0) return 0;
+  // Cells take load off satellites, and dedicated copies add to it.
+  const double scale = get_required() / demand.get_profiles().minimum[reference_bin];
+  double load = 0;
+  for (const auto& [bin, minimums] : demand.get_signal_classes()) {
+    if (bin < min_bin || bin <= *quota.restricted.lowest_link_bin) continue;
+    load += scale * minimums.cell_reference_units +
+            std::max(scale, 1.0) * (minimums.reference_units - minimums.cell_reference_units);
+  }
+  return load;
+}
+
+const Restriction* TileAccount::find_exceeded_restriction(SnrBin min_bin) const {
+  for (const Restriction& restriction : quota.restricted.restrictions) {
+    if (restriction.min_bin <= min_bin &&
+        get_restricted_load(restriction.min_bin) > restriction.limit)
+      return &restriction;
+  }
+  return nullptr;
+}
+
 TileLoad TileAccount::get_own_load(const SnrHistogram& links) const {
   const auto to_kbps = [](double units) {
     constexpr double max_kbps = std::numeric_limits<std::uint32_t>::max();
@@ -50,8 +72,9 @@ TileLoad TileAccount::get_own_load(const SnrHistogram& links) const {
 double TileAccount::get_shortfall() const {
   const SatelliteLoad load = demand.get_satellite_load();
   const bool lacks_outlook = constraint == Constraint::minimums && !is_surveyed();
-  return std::max(lacks_outlook ? load.minimum + load.cell_backup : 0,
-                  get_required(load) - quota.reserved);
+  return std::max({lacks_outlook ? load.minimum + load.cell_backup : 0,
+                   get_required(load) - quota.reserved,
+                   get_restricted_load() - quota.restricted.reserved});
 }
 
 double TileAccount::get_released_load() const {
@@ -67,7 +90,10 @@ bool TileAccount::trim_quota(Epoch epoch) {
   const bool keeps_chunk =
       quota.is_verified && required > 0 && epoch < quota.survey_epoch + chunk_lifetime_epochs;
   const double target = keeps_chunk ? get_target_quota(required, quota.limit) : required;
-  if (target >= quota.reserved) return false;
+  const double restricted_target = get_restricted_load();
+  const bool trims_restricted_quota = restricted_target < quota.restricted.reserved;
+  if (trims_restricted_quota) quota.restricted.reserved = restricted_target;
+  if (target >= quota.reserved) return trims_restricted_quota;
   quota.overdraft = std::max(0.0, quota.overdraft - (quota.reserved - target));
   quota.trimmed += quota.reserved - target;
   ++quota.trim_count;

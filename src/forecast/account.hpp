@@ -4,12 +4,15 @@
 #include <limits>
 
 #include "forecast/demand.hpp"
+#include "forecast/restrictions.hpp"
 #include "forecast/window.hpp"
 
 namespace skylease::forecast {
 
 /// A tile whose minimums take this fraction of its capacity is *heavy*.
 inline constexpr double heavy_load_fraction = 0.02;
+/// A tile is *contended* once this fraction of its capacity is reserved or requested.
+inline constexpr double contended_fraction = 0.5;
 
 /// Returns `required` and a chunk for later requests. Chunks shrink with the free capacity, so
 /// little quota is unused when the beams become full. Requests for `waiting_load` are known.
@@ -42,6 +45,7 @@ struct Quota {
   bool shares_overdraft = false;
   /// The last survey refused nothing, or much load has been released since.
   bool may_have_room = false;
+  RestrictedQuota restricted;
 };
 
 /// The worst geometry of a tile over the horizon.
@@ -70,6 +74,10 @@ struct TileAccount {
   /// Returns the reference units that `load` needs under the constraint.
   double get_required(const SatelliteLoad& load) const;
   double get_required() const { return get_required(demand.get_satellite_load()); }
+  /// Returns the part of that for the restricted minimums that can use no link below `min_bin`.
+  double get_restricted_load(SnrBin min_bin = 0) const;
+  /// Returns a restriction of minimums with `min_bin` whose load exceeds its limit, or null.
+  const Restriction* find_exceeded_restriction(SnrBin min_bin) const;
   bool is_surveyed() const { return quota.survey_epoch != Quota{}.survey_epoch; }
   bool is_heavy() const {
     return get_required() >= heavy_load_fraction * outlook.surviving_capacity;

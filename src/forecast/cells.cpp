@@ -1,5 +1,7 @@
 #include "forecast/cells.hpp"
 
+#include "forecast/units.hpp"
+
 namespace skylease::forecast {
 namespace {
 
@@ -104,12 +106,14 @@ std::optional<double> CellLocator::find_lasting_snr_db(AccessNodeId cell, const 
   return later_snr_db ? std::min(snr_db, later_snr_db) : std::nullopt;
 }
 
-int CellLocator::count_covering_cells(TileId tile, const LatLon& position) {
+int CellLocator::count_usable_cells(const AdmissionLoad& load, const LatLon& position) {
   const Vec3 point = to_position(position);
   std::vector<Lifetime> lifetimes;
-  for (const AccessNodeId id : index_.find_cells(tile)) {
+  for (const AccessNodeId id : index_.find_cells(load.tile)) {
     const GroundCell& cell = network_.get_cell(id);
-    if (find_snr_db(cell, point)) lifetimes.push_back(cell.lifetime);
+    const std::optional<double> snr_db = find_snr_db(cell, point);
+    if (snr_db && can_use_cell(load, *snr_db + network_.get_max_receive_gain_db()))
+      lifetimes.push_back(cell.lifetime);
   }
   const auto count_cells = [&](Epoch epoch) {
     return static_cast<int>(std::ranges::count_if(

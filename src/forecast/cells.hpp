@@ -36,8 +36,9 @@ class CellLocator {
   /// Returns `load` with the two nearest cells that cover `position`, as far as there are any.
   /// Their successors cover it too, and the lowest SNR counts.
   AdmissionLoad assign_cell(AdmissionLoad load, const LatLon& position);
-  /// Returns the fewest cells that cover `position`, in `tile`, at any instant of the forecast.
-  int count_covering_cells(TileId tile, const LatLon& position);
+  /// Returns the fewest cells that can carry the minimum `load` at `position`, in its tile, at any
+  /// instant of the forecast.
+  int count_usable_cells(const AdmissionLoad& load, const LatLon& position);
 
  private:
   /// Returns the lowest SNR of `cell` and its successors, or nothing unless all cover `point`.

@@ -59,7 +59,7 @@ NetworkForecast forecast_minimums(const Network& network, const Tunables& tunabl
   result.shortfalls = forecast.find_shortfalls(epoch);
   for (std::size_t index = 0; index < loads.size(); ++index) {
     result.outlooks.push_back(forecast.get_link_outlook(
-        loads[index], cells.count_covering_cells(loads[index].tile, minimums[index].position)));
+        loads[index], cells.count_usable_cells(loads[index], minimums[index].position)));
   }
   forecast.survey_tiles(booked_tiles.loads);
   return result;

@@ -20,6 +20,8 @@ constexpr Epoch coarse_step_epochs = 30;
 constexpr Epoch fine_step_epochs = 8;
 constexpr std::size_t max_short_period_count = 1000;
 constexpr int sharing_iteration_count = 4;
+/// Keeps the weight of a cluster without usable links finite.
+constexpr float min_weighted_ratio = 1e-3F;
 
 constexpr std::size_t max_screening_cluster_count = 4;
 /// In-line events last for whole intervals, so this step misses none.
@@ -91,7 +93,23 @@ class WeightSums {
         .get_capacity();
   }
 
+  /// The same for the tightest of the restrictions of `account`, scaled to its restricted load.
+  double get_restricted_capacity(TileLinks links, const TileAccount& account, float weight) {
+    double capacity = std::numeric_limits<float>::max();
+    const double total_load = account.get_restricted_load();
+    for (const Restriction& restriction : account.quota.restricted.restrictions) {
+      const double load = account.get_restricted_load(restriction.min_bin);
+      if (load <= 0) continue;
+      const TileLinks usable_links = filter_.select_links(links, restriction.min_bin);
+      if (!survives_failures(usable_links, links)) return 0;
+      capacity = std::min(
+          capacity, get_capacity(usable_links, restriction.efficiency, weight) * total_load / load);
+    }
+    return capacity;
+  }
+
  private:
+  LinkFilter filter_;
   std::vector<float> beams_;
   std::vector<float> feeders_;  ///< By slot.
   std::vector<float> gateways_;
@@ -108,6 +126,10 @@ ContentionScan::ContentionScan(const Network& network, ForecastWindow& window,
       start_epoch_(epoch),
       grid_end_epoch_(window.get_end_epoch()),
       end_epoch_(std::max(grid_end_epoch_, window.get_later_orbits().get_end_epoch())) {
+  for (const TileAccount* account : accounts.find_accounts_within(centre, competitor_radius_km)) {
+    highest_min_bin_ =
+        std::max(highest_min_bin_, account->quota.restricted.get_highest_min_bin(account->demand));
+  }
   const std::vector<Period> periods = window.find_passes(centre, epoch).periods;
   median_satellite_count_ =
       std::max(min_budgeted_satellite_count,
@@ -125,7 +147,8 @@ ContentionScan::ContentionScan(const Network& network, ForecastWindow& window,
 }
 
 ScreeningCache::Key ContentionScan::make_screening_key() const {
-  ScreeningCache::Key key{get_tile(centre_), window_.get_later_orbits().get_revision()};
+  ScreeningCache::Key key{get_tile(centre_), window_.get_later_orbits().get_revision(),
+                          highest_min_bin_};
   double total_load = 0;
   for (const TileAccount* account : accounts_.find_accounts_within(centre_, competitor_radius_km))
     total_load += key.load_shares[account->tile] = account->get_required();
@@ -186,8 +209,17 @@ void ContentionScan::start_grid(std::vector<Epoch> screened_epochs) {
   passes_ = passes.make_table();
 }
 
-/// Each step promotes the tile whose load is displaced most.
 std::vector<ContentionScan::Cluster> ContentionScan::make_clusters(std::size_t max_count) const {
+  std::vector<Cluster> clusters = make_clusters(max_count, /*is_restricted=*/false);
+  if (highest_min_bin_ > 0)
+    std::ranges::move(make_clusters(max_count, /*is_restricted=*/true),
+                      std::back_inserter(clusters));
+  return clusters;
+}
+
+/// Each step promotes the tile whose load is displaced most.
+std::vector<ContentionScan::Cluster> ContentionScan::make_clusters(std::size_t max_count,
+                                                                   bool is_restricted) const {
   struct Member {
     double get_displacement() const { return load * distance_km; }
 
@@ -198,7 +230,7 @@ std::vector<ContentionScan::Cluster> ContentionScan::make_clusters(std::size_t m
   };
   std::vector<Member> members;
   for (const TileAccount* account : accounts_.find_accounts_within(centre_, competitor_radius_km)) {
-    const double load = account->get_required();
+    const double load = is_restricted ? account->get_restricted_load() : account->get_required();
     if (load > 0 && account->outlook.surviving_capacity > 0) members.push_back({account, load});
   }
   std::vector<Cluster> clusters;
@@ -221,6 +253,7 @@ std::vector<ContentionScan::Cluster> ContentionScan::make_clusters(std::size_t m
   }
   for (const Member& member : members) clusters[member.cluster_index].load += member.load;
   for (Cluster& cluster : clusters) {
+    cluster.is_restricted = is_restricted;
     cluster.counts_in_line_events =
         is_in_area(centre_, cluster.account->centre) || cluster.account->is_heavy();
   }
@@ -287,18 +320,27 @@ void ContentionScan::share_beams(const LinkLists& lists, const LocalSky& sky,
   std::ranges::transform(clusters_, weights.begin(), &Cluster::load);
   std::ranges::fill(capacity_ratios, -1.0F);
   WeightSums sums;
+  WeightSums restricted_sums;
   for (int iteration = 0; iteration < sharing_iteration_count; ++iteration) {
     sums.reset(network_, sky);
-    for (std::size_t index = 0; index < clusters_.size(); ++index)
-      sums.add_weight(lists.get_list(index, sky.get_routes()), weights[index]);
+    if (highest_min_bin_ > 0) restricted_sums.reset(network_, sky);
+    for (std::size_t index = 0; index < clusters_.size(); ++index) {
+      (clusters_[index].is_restricted ? restricted_sums : sums)
+          .add_weight(lists.get_list(index, sky.get_routes()), weights[index]);
+    }
     for (std::size_t index = 0; index < clusters_.size(); ++index) {
       const TileLinks links = lists.get_list(index, sky.get_routes());
       if (links.empty()) continue;
       const Cluster& cluster = clusters_[index];
       const double capacity =
-          sums.get_capacity(links, cluster.account->quota.efficiency, weights[index]);
+          cluster.is_restricted
+              ? restricted_sums.get_restricted_capacity(links, *cluster.account, weights[index])
+              : sums.get_capacity(links, cluster.account->quota.efficiency, weights[index]);
       capacity_ratios[index] = static_cast<float>(capacity / cluster.load);
-      weights[index] /= capacity_ratios[index];
+      weights[index] /=
+          cluster.is_restricted
+              ? std::clamp(capacity_ratios[index], min_weighted_ratio, 1 / min_weighted_ratio)
+              : capacity_ratios[index];
     }
   }
 }

@@ -21,6 +21,8 @@ class ContentionScan {
                  const Vec3& centre, Epoch epoch);
 
   const Vec3& get_centre() const { return centre_; }
+  /// Returns the highest `min_bin` of the restricted minimums that the scan includes, or 0.
+  SnrBin get_highest_min_bin() const { return highest_min_bin_; }
   bool is_finished() const { return pending_epochs_.empty(); }
   /// Evaluates instants for about `max_work` links, and returns the work done. Requires an
   /// unfinished scan.
@@ -34,13 +36,17 @@ class ContentionScan {
     const TileAccount* account = nullptr;
     double load = 0;
     bool counts_in_line_events = false;
+    /// It has only restricted minimums, which are scanned once more without the others.
+    bool is_restricted = false;
     /// For each scanned instant, the cluster's share of its beams' capacity over its load.
     std::vector<std::pair<float, Epoch>> capacity_ratios;
   };
 
   enum class Round : std::uint8_t { screening, grid, refinement };
 
+  /// Returns up to `max_count` clusters of all minimums, and as many of the restricted ones.
   std::vector<Cluster> make_clusters(std::size_t max_count) const;
+  std::vector<Cluster> make_clusters(std::size_t max_count, bool is_restricted) const;
   ScreeningCache::Key make_screening_key() const;
   void start_screening();
   void start_grid(std::vector<Epoch> screened_epochs);
@@ -61,6 +67,7 @@ class ContentionScan {
   Epoch start_epoch_;
   Epoch grid_end_epoch_;
   Epoch end_epoch_;
+  SnrBin highest_min_bin_ = 0;
   std::size_t median_satellite_count_ = 0;
   std::size_t max_sample_count_ = 0;
   std::vector<Cluster> clusters_;

@@ -40,11 +40,44 @@ double compute_capacity_ratio(const SnrHistogram& links, const UnitProfile& prof
 
 }  // namespace
 
+void SignalClass::add_class(const SignalClass& other) {
+  count += other.count;
+  reference_units += other.reference_units;
+  cell_reference_units += other.cell_reference_units;
+  rates.gateway_kbps += other.rates.gateway_kbps;
+  rates.feeder_kbps += other.rates.feeder_kbps;
+  add_scaled(units, other.units, 1);
+}
+
+void TileDemand::update_signal_class(const UserCost& cost, bool has_cell, int sign) {
+  const double reference_units = sign * cost.satellite_units[reference_bin];
+  SignalClass change{sign,
+                     reference_units,
+                     has_cell ? reference_units : 0,
+                     {sign * cost.backhaul_kbps, sign * cost.feeder_kbps}};
+  for (int bin = 0; bin < snr_bin_count; ++bin) {
+    change.units[bin] =
+        sign * cost.satellite_units[std::min(std::max<int>(bin, cost.min_bin), snr_bin_count - 1)];
+  }
+  SignalClass& signal_class = signal_classes_[cost.min_bin];
+  signal_class.add_class(change);
+  if (signal_class.count == 0) signal_classes_.erase(cost.min_bin);
+}
+
+int TileDemand::count_minimums(SnrBin min_bin) const {
+  int count = 0;
+  for (auto entry = signal_classes_.lower_bound(min_bin); entry != signal_classes_.end(); ++entry)
+    count += entry->second.count;
+  return count;
+}
+
 bool TileDemand::update_user(const ServiceTerms& terms, const UserCost& cost, CellBudget* cell,
                              int sign) {
   const double reference_units = sign * cost.satellite_units[reference_bin];
   add_scaled(profiles_.select_class(terms), cost.satellite_units, sign);
   own_kbps_.select_class(terms) += sign * cost.backhaul_kbps;
+  feeder_remainder_kbps_ += sign * (cost.feeder_kbps - cost.backhaul_kbps);
+  if (cost.min_bin > 0) update_signal_class(cost, cell != nullptr, sign);
   if (has_dedicated_copy(terms)) dedicated_units_ += reference_units;
   if (cell == nullptr) {
     return false;

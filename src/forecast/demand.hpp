@@ -1,9 +1,11 @@
 // The admitted load of one tile, and the part of it that ground cells carry.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <vector>
 
 #include "forecast/cell_budget.hpp"
+#include "forecast/links.hpp"
 
 namespace skylease::forecast {
 
@@ -15,6 +17,17 @@ struct SatelliteLoad {
   double best_effort = 0;
   double dedicated_copies = 0;
   double cell_backup = 0;  ///< The most minimums that the loss of one cell moves to satellites.
+};
+
+/// The minimums of a tile that have the same `UserCost::min_bin`.
+struct SignalClass {
+  void add_class(const SignalClass& other);
+
+  int count = 0;
+  double reference_units = 0;
+  double cell_reference_units = 0;  ///< The part of those that a cell can carry.
+  BackhaulRates rates;
+  UnitProfile units{};  ///< Below the lowest usable bin, they equal those in it.
 };
 
 class TileDemand {
@@ -38,6 +51,15 @@ class TileDemand {
     return {own_kbps_.minimum + foreign_kbps_.minimum,
             own_kbps_.best_effort + foreign_kbps_.best_effort};
   }
+  /// The same for the minimums, with the unusable remainders of feeder links.
+  BackhaulRates get_minimum_rates() const {
+    const double rate_kbps = get_backhaul_kbps().minimum;
+    return {rate_kbps, rate_kbps + feeder_remainder_kbps_};
+  }
+  /// By `UserCost::min_bin`, without the minimums for which that is 0.
+  const auto& get_signal_classes() const { return signal_classes_; }
+  /// Returns the minimums that can use no link below `min_bin`, which is positive.
+  int count_minimums(SnrBin min_bin) const;
   /// Returns the reference units of clear-sky load that `links` carry, over those of the region's
   /// own users.
   PerClass<double> compute_capacity_ratios(const SnrHistogram& links) const;
@@ -50,6 +72,7 @@ class TileDemand {
     PerClass<double> carried_units;
   };
 
+  void update_signal_class(const UserCost& cost, bool has_cell, int sign);
   CellShare& find_cell_share(CellBudget* cell);
   static void fill_cell(CellShare& share);
 
@@ -57,6 +80,8 @@ class TileDemand {
   double dedicated_units_ = 0;
   PerClass<double> own_kbps_;
   PerClass<double> foreign_kbps_;
+  double feeder_remainder_kbps_ = 0;
+  boost::container::flat_map<SnrBin, SignalClass> signal_classes_;
   std::vector<CellShare> cell_shares_;
 };
 

@@ -17,6 +17,15 @@ Evaluation make_refusal(AdmissionReason reason, const Bottleneck& bottleneck = {
   return {AdmissionVerdict{false, reason, bottleneck}};
 }
 
+/// `load` cannot use its cell.
+Bottleneck make_cell_bottleneck(const AdmissionLoad& load, Epoch epoch) {
+  AdmissionLoad downlink_load = load;
+  downlink_load.terms.uplink = {};
+  return can_use_cell(downlink_load, load.cell_snr_db)
+             ? Bottleneck{BottleneckKind::uplink, epoch}
+             : Bottleneck{BottleneckKind::cell, epoch, to_index(*load.cell)};
+}
+
 }  // namespace
 
 Evaluator::Evaluator(const Network& network, const Tunables& tunables,
@@ -47,7 +56,8 @@ bool Evaluator::publishes_tile(TileId tile) const {
   return region_ && network_.descends_from(network_.get_tile_region(tile), *region_);
 }
 
-bool Evaluator::update_demand(TileAccount& account, const AdmissionLoad& load, int sign) {
+bool Evaluator::update_demand(TileAccount& account, const AdmissionLoad& located_load, int sign) {
+  const AdmissionLoad load = remove_unusable_cells(located_load);
   if (load.cell) cell_budgets_.update_demand(load, sign, publishes_tile(load.tile), unit_costs_);
   if (load.terms.min_rate_bps > 0) {
     account.minimum_counts.total += sign;
@@ -55,7 +65,8 @@ bool Evaluator::update_demand(TileAccount& account, const AdmissionLoad& load, i
   }
   CellBudget* const cell =
       load.cell && !load.is_moving ? &cell_budgets_.get_budget(*load.cell) : nullptr;
-  const UserCost cost = unit_costs_.get_user_cost(load);
+  UserCost cost = unit_costs_.get_user_cost(load);
+  if (region_) cost.min_bin = 0;  // Only the forecast of the whole network tests restrictions.
   gateway_pool_.update_user(load.terms, cost, sign);
   return account.demand.update_user(load.terms, cost, cell, sign);
 }
@@ -105,10 +116,14 @@ void Evaluator::continue_scan(const AdmissionLoad& load) {
   update_demand(account, load, -1);
 }
 
-Evaluation Evaluator::evaluate_minimum(TileAccount& account, const AdmissionLoad& load, Fit fit,
-                                       const BookingScope& scope) {
+Evaluation Evaluator::evaluate_minimum(TileAccount& account, const AdmissionLoad& located_load,
+                                       Fit fit, const BookingScope& scope) {
   if (fit == Fit::needs_survey) return {.fit = fit};
-  if (!account.is_covered && !load.cell) return make_refusal(AdmissionReason::no_coverage);
+  if (!account.is_covered && !located_load.cell) return make_refusal(AdmissionReason::no_coverage);
+  const AdmissionLoad load = remove_unusable_cells(located_load);
+  if (!account.is_covered && !load.cell)
+    return make_refusal(AdmissionReason::no_capacity,
+                        make_cell_bottleneck(located_load, reservations_.get_epoch()));
   const bool is_protected =
       has_protection(account.outlook, load.cell ? 1 + load.backup_cell.has_value() : 0);
   if (!is_protected && load.terms.require_protection)
@@ -150,13 +165,14 @@ std::optional<Bottleneck> Evaluator::test_other_limits(const TileAccount& accoun
   if (load.cell && outlook.min_path_count < 2 && !cell_budgets_.fits_cell_alone(load))
     return Bottleneck{BottleneckKind::cell, outlook.sparsest_epoch, to_index(*load.cell)};
   if (!needs_satellites(account, load)) {
-    if (unit_costs_.lacks_power_for_cell(load))
-      return Bottleneck{BottleneckKind::uplink, outlook.sparsest_epoch};
     if (const std::optional<AccessNodeId> cell = cell_budgets_.find_full_backup(load))
       return Bottleneck{BottleneckKind::cell, outlook.sparsest_epoch, to_index(*cell)};
   } else if (const BottleneckKind kind = test_link_limit(account.outlook, load);
              kind != BottleneckKind::none) {
     return Bottleneck{kind, outlook.tightest.epoch};
+  } else if (const Restriction* restriction =
+                 account.find_exceeded_restriction(unit_costs_.get_user_cost(load).min_bin)) {
+    return restriction->bottleneck;
   }
   return std::nullopt;
 }
@@ -188,7 +204,8 @@ BottleneckKind Evaluator::test_link_limit(const Outlook& outlook, const Admissio
   return load.terms.min_rate_bps <= beam_bps ? BottleneckKind::feeder : BottleneckKind::downlink;
 }
 
-LinkOutlook Evaluator::get_link_outlook(const AdmissionLoad& load, int cell_count) {
+LinkOutlook Evaluator::get_link_outlook(const AdmissionLoad& located_load, int cell_count) {
+  const AdmissionLoad load = remove_unusable_cells(located_load);
   const TileAccount& account = find_account(load.tile);
   const bool uses_satellites = account.is_covered && needs_satellites(account, load);
   return {.is_covered = account.outlook.min_path_count + cell_count > 0,

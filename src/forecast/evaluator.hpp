@@ -79,7 +79,7 @@ class Evaluator {
   /// Returns a cell that can cover a part of `tile`, now or later.
   std::optional<AccessNodeId> find_cell_near(TileId tile);
 
-  LinkOutlook get_link_outlook(const AdmissionLoad& load, int cell_count);
+  LinkOutlook get_link_outlook(const AdmissionLoad& located_load, int cell_count);
   double count_spare_users(const AdmissionLoad& load);
   std::unique_ptr<ResumableSearch> make_shortfall_search(bool tolerates_error) {
     return std::make_unique<ShortfallSearch>(
@@ -93,9 +93,9 @@ class Evaluator {
  private:
   bool publishes_tile(TileId tile) const;
   /// Returns true if `load` is stationary, and its cell carries all such users of its tile.
-  bool update_demand(TileAccount& account, const AdmissionLoad& load, int sign);
+  bool update_demand(TileAccount& account, const AdmissionLoad& located_load, int sign);
   void handle_load_change(TileAccount& account, int sign);
-  Evaluation evaluate_minimum(TileAccount& account, const AdmissionLoad& load, Fit fit,
+  Evaluation evaluate_minimum(TileAccount& account, const AdmissionLoad& located_load, Fit fit,
                               const BookingScope& scope = {});
   bool exceeds_gateways(const BookingScope& scope);
   Evaluation evaluate_best_effort(TileAccount& account, const AdmissionLoad& load, bool fits_cell,

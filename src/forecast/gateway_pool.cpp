@@ -7,10 +7,8 @@
 namespace skylease::forecast {
 
 bool has_spare_gateway(const Network& network, Epoch epoch) {
-  return !has_backhaul_limits(network) ||
-         std::ranges::count_if(network.gateways, [&](const GatewaySite& gateway) {
-           return gateway.is_in_use(epoch);
-         }) > 1;
+  const auto is_in_use = [&](const GatewaySite& gateway) { return gateway.is_in_use(epoch); };
+  return std::ranges::count_if(network.gateways, is_in_use) > 1;
 }
 
 void GatewayPool::set_epoch(Epoch epoch) {

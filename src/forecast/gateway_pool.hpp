@@ -6,7 +6,7 @@
 
 namespace skylease::forecast {
 
-/// Returns false if the network states its backhaul, and one gateway's failure ends all service.
+/// Returns false if fewer than two gateways are in use, so that one failure ends all service.
 bool has_spare_gateway(const Network& network, Epoch epoch);
 
 class GatewayPool {

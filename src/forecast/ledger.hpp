@@ -5,9 +5,6 @@
 
 namespace skylease::forecast {
 
-/// Minimums leave this fraction of each beam, feeder and gateway free, for the error of sampling.
-inline constexpr float sampling_margin = 0.005F;
-
 /// Returns the reference units that `links` carry under `constraint` with `get_units(link)` each,
 /// whatever their backhaul.
 template <typename GetUnits>

@@ -53,7 +53,8 @@ double BeamLedger::get_backhaul_overdraft(TileLinks links, const Efficiency& eff
   double gateway_kbps = 0;
   for (const GatewayId gateway : list_gateways(links))
     gateway_kbps = std::max(gateway_kbps, -get_gateway_balance_kbps(links, gateway, fraction));
-  return std::max(feeder_kbps, gateway_kbps) / std::max(efficiency.kbps_per_unit, 1e-3F);
+  return std::max(feeder_kbps / std::max(efficiency.feeder_kbps_per_unit, 1e-3F),
+                  gateway_kbps / std::max(efficiency.kbps_per_unit, 1e-3F));
 }
 
 void BeamLedger::reserve_routed_load(TileLinks links, const Efficiency& efficiency, double load,
@@ -64,7 +65,8 @@ void BeamLedger::reserve_routed_load(TileLinks links, const Efficiency& efficien
       const double link_load = scale * loads.by_link[index];
       amounts[index] +=
           static_cast<float>(link_load / efficiency.get_link_efficiency(links, links[index]));
-      amounts[links.size() + index] += static_cast<float>(link_load * efficiency.kbps_per_unit);
+      amounts[links.size() + index] +=
+          static_cast<float>(link_load * efficiency.feeder_kbps_per_unit);
     }
     for (std::size_t index = 0; index < loads.by_gateway.size(); ++index) {
       amounts[2 * links.size() + index] +=
@@ -110,8 +112,8 @@ Bottleneck BeamLedger::find_bottleneck(TileLinks links, const Efficiency& effici
   const auto get_units = [&](const TileLink& link) { return get_free_units(link); };
   const auto get_feeder_units = [&](const TileLink& link) {
     const double kbps = std::max(get_feeder_balance_kbps(links, link, fraction), 0.0);
-    return std::min(get_units(link),
-                    kbps / efficiency.kbps_per_unit / efficiency.get_link_efficiency(links, link));
+    return std::min(get_units(link), kbps / efficiency.feeder_kbps_per_unit /
+                                         efficiency.get_link_efficiency(links, link));
   };
   if (sum_capacity(links, efficiency, constraint_, get_units) < load)
     return {BottleneckKind::downlink};

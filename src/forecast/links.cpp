@@ -27,6 +27,22 @@ std::optional<Route> find_route(const Network& network, const SatelliteMotion& m
   return route.gateways.empty() ? std::nullopt : std::optional(route);
 }
 
+Efficiency make_efficiency(const UnitProfile& profile, double reference_units,
+                           const BackhaulRates& rates, double derating) {
+  const auto get_kbps_per_unit = [&](double rate_kbps) {
+    return static_cast<float>(
+        (reference_units > 0 ? rate_kbps / reference_units : reference_unit_rate_kbps) / derating);
+  };
+  Efficiency efficiency{};
+  efficiency.kbps_per_unit = get_kbps_per_unit(rates.gateway_kbps);
+  efficiency.feeder_kbps_per_unit = get_kbps_per_unit(rates.feeder_kbps);
+  std::ranges::transform(profile, efficiency.begin(), [&](double units) {
+    return static_cast<float>(units > 0 && reference_units > 0 ? derating * reference_units / units
+                                                               : derating);
+  });
+  return efficiency;
+}
+
 std::optional<GatewayId> TileLinks::find_sole_gateway(const TileLink& link) const {
   if (routes == nullptr || get_route(link).gateways.size() != 1) return std::nullopt;
   return get_route(link).gateways.front();

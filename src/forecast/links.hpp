@@ -18,10 +18,6 @@ enum class Constraint : std::uint8_t {
 /// Stands for a limit that a scenario omits. It is finite, so that differences are defined.
 inline constexpr double unlimited_kbps = 1e13;
 
-/// Floors may take this fraction of a feeder or gateway. The rest is for handovers, which hold a
-/// floor twice, and for first units.
-inline constexpr double usable_backhaul_fraction = 0.9;
-
 /// Returns the usable part of `limit_bps`.
 inline double to_limit_kbps(std::optional<std::uint64_t> limit_bps) {
   return limit_bps ? usable_backhaul_fraction * *limit_bps / 1000 : unlimited_kbps;
@@ -88,6 +84,7 @@ class LinkLists {
     end_offsets_.push_back(links_.size());
   }
   void shrink_to_fit() { links_.shrink_to_fit(); }
+  std::size_t get_link_count() const { return links_.size(); }
   std::size_t get_list_count() const { return end_offsets_.size(); }
   /// The result is valid until the next call of another method above.
   TileLinks get_list(std::size_t index, const Routes& routes) const {
@@ -109,7 +106,18 @@ struct Efficiency : std::array<float, snr_bin_count> {
            (links.routes != nullptr ? links.get_route(link).bandwidth_scale : 1);
   }
 
-  float kbps_per_unit = 0;  ///< The backhaul that one reference unit takes.
+  float kbps_per_unit = 0;         ///< What one reference unit takes of gateways.
+  float feeder_kbps_per_unit = 0;  ///< The same of feeder links.
 };
+
+/// See the members of `UserCost`.
+struct BackhaulRates {
+  double gateway_kbps = 0;
+  double feeder_kbps = 0;
+};
+
+/// Returns the efficiency of a load of `reference_units`, which takes `profile` and `rates`.
+Efficiency make_efficiency(const UnitProfile& profile, double reference_units,
+                           const BackhaulRates& rates, double derating = 1);
 
 }  // namespace skylease::forecast

@@ -23,6 +23,9 @@ const TileAccount& find_scanned_account(auto& accounts, const TileAccount& accou
 
 bool LocalSampler::Area::is_outdated_for(const TileAccount& account) const {
   if (!competes_with_area(centre, account.centre)) return false;
+  if (account.outlook.is_contended && is_in_area(centre, account.centre) &&
+      account.quota.restricted.get_highest_min_bin(account.demand) > highest_min_bin)
+    return true;
   const auto tolerated = tolerated_loads.find(account.tile);
   const double counted_load =
       std::max(account.quota.reserved, tolerated != tolerated_loads.end() ? tolerated->second : 0);
@@ -51,7 +54,7 @@ void LocalSampler::continue_sampling(const TileAccount& account, Epoch epoch,
   if (!scan_->is_finished()) return;
   rebuild_area(window_.get_areas().emplace_back(scan_->make_area(reach_)), accounts_,
                window_.get_workers());
-  add_area(scan_->get_centre());
+  add_area(*scan_);
   scan_.reset();
 }
 
@@ -71,8 +74,9 @@ void LocalSampler::start_scan(const TileAccount& account, Epoch epoch) {
   scan_.emplace(network_, window_, accounts_, centre, epoch);
 }
 
-void LocalSampler::add_area(const Vec3& centre) {
-  Area& area = areas_.emplace_back(Area{centre});
+void LocalSampler::add_area(const ContentionScan& scan) {
+  const Vec3& centre = scan.get_centre();
+  Area& area = areas_.emplace_back(Area{centre, scan.get_highest_min_bin()});
   for (const TileAccount* competitor :
        accounts_.find_accounts_within(centre, competitor_radius_km)) {
     const TileAccount& account = *competitor;

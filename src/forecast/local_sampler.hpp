@@ -36,6 +36,7 @@ class LocalSampler {
     bool is_outdated_for(const TileAccount& account) const;
 
     Vec3 centre;
+    SnrBin highest_min_bin = 0;  ///< See `ContentionScan`.
     double scanned_load = 0;
     /// While the competing tiles stay below these loads, about the same instants are the area's
     /// tightest.
@@ -52,7 +53,7 @@ class LocalSampler {
   /// Returns how often the tiles near `account` have given up quota, or nothing while the ledgers
   /// still hold some of it.
   std::optional<std::uint64_t> count_trims(const TileAccount& account) const;
-  void add_area(const Vec3& centre);
+  void add_area(const ContentionScan& scan);
   void start_scan(const TileAccount& account, Epoch epoch);
 
   const Network& network_;

@@ -50,12 +50,12 @@ ProtectionCache::ProtectionCache(const Network& network, const ForecastHorizon& 
   }
 }
 
-bool ProtectionCache::is_protected(const LatLon& position, Epoch epoch) {
+bool ProtectionCache::is_protected(const LatLon& position, Epoch epoch, AdmissionLoad load) {
   if (!has_spare_gateway(network_, epoch)) return false;
   std::unique_lock lock(mutex_);
   if (std::exchange(cells_epoch_, epoch) != epoch) cells_.set_epoch(epoch);
-  const TileId tile = get_tile(to_position(position));
-  const int cell_count = cells_.count_covering_cells(tile, position);
+  const TileId tile = load.tile = get_tile(to_position(position));
+  const int cell_count = cells_.count_usable_cells(load, position);
   if (cell_count >= 2) return true;
   const Epoch start_epoch = get_period_start(epoch);
   if (std::exchange(counts_epoch_, start_epoch) != start_epoch) satellite_counts_.clear();

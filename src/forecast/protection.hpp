@@ -22,7 +22,8 @@ class ProtectionCache {
  public:
   ProtectionCache(const Network& network, const ForecastHorizon& horizon);
 
-  bool is_protected(const LatLon& position, Epoch epoch);
+  /// Counts only the cells that can carry `load`, of which it reads the terms and the losses.
+  bool is_protected(const LatLon& position, Epoch epoch, AdmissionLoad load = {});
 
  private:
   /// Satellites are forecast from the start of the period of an epoch, when first needed.

@@ -50,9 +50,9 @@ std::size_t RebuildCycle::rebuild_regular_samples(std::size_t first_index, std::
       count, accounts_.size() * satellite_count / 64, [&](std::size_t offset) {
         RegularSample& sample = window_.get_samples()[first_index + offset];
         Packing packing(sample, accounts_, PackedLoad::quotas);
+        packing.store_ledgers(sample);
         // The second term paces the rebuilds of a forecast that has few tiles.
         works[offset] = packing.get_work() + satellite_count / 4;
-        sample.ledger = packing.take_ledger();
       });
   return std::reduce(works.begin(), works.end());
 }

@@ -1,5 +1,6 @@
 #include "forecast/rebuilder.hpp"
 
+#include <deque>
 #include <numeric>
 
 namespace skylease::forecast {
@@ -17,6 +18,48 @@ double get_load(const TileAccount& account, PackedLoad load) {
   if (load == PackedLoad::quotas) return account.quota.reserved;
   // A tile that has not been surveyed has no efficiency.
   return account.outlook.surviving_capacity > 0 ? account.get_required() : 0;
+}
+
+struct Reservation {
+  TileLinks links;
+  const Efficiency* efficiency = nullptr;
+  double load = 0;
+  std::size_t offset = 0;  ///< In the amounts of all reservations.
+  std::size_t size = 0;
+};
+
+/// Returns the work done, in links.
+std::size_t reserve_loads(std::span<Reservation> reservations, BeamLedger& ledger) {
+  std::size_t work = 0;
+  std::size_t amount_count = 0;
+  for (Reservation& each : reservations) {
+    work += account_work + each.links.size();
+    each.offset = amount_count;
+    each.size = BeamLedger::get_reservation_size(each.links);
+    amount_count += each.size;
+  }
+  std::vector<float> amounts(amount_count);
+  const auto get_amounts = [&](const Reservation& reservation) {
+    return std::span(amounts).subspan(reservation.offset, reservation.size);
+  };
+  for (const Reservation& each : reservations)
+    ledger.reserve_load(each.links, *each.efficiency, each.load, get_amounts(each));
+  // The order of placement can fill or overdraw beams while others have room. Placing their tiles
+  // again moves those that have an alternative, which frees capacity for those that have none.
+  for (const float slack_fraction : repair_slack_fractions) {
+    bool has_full_beam = false;
+    work += account_work * reservations.size();
+    for (const Reservation& each : reservations) {
+      if (!ledger.is_reserved_above(each.links, nearly_full_fraction)) continue;
+      has_full_beam = true;
+      ledger.release_reservation(each.links, get_amounts(each));
+      ledger.reserve_load(each.links, *each.efficiency, each.load, get_amounts(each),
+                          units_per_beam * slack_fraction);
+      work += each.links.size() / 4;
+    }
+    if (!has_full_beam) break;
+  }
+  return work;
 }
 
 }  // namespace
@@ -64,43 +107,26 @@ std::vector<Packing::Member> Packing::find_members(LocalArea& area, AccountTable
 }
 
 void Packing::place_loads() {
-  struct Reservation {
-    TileLinks links;
-    const Efficiency* efficiency = nullptr;
-    double load = 0;
-    std::size_t offset = 0;  ///< In `amounts`.
-    std::size_t size = 0;
-  };
   std::vector<Reservation> reservations;
-  std::size_t amount_count = 0;
+  reservations.reserve(placements_.size());
+  for (const auto& [account, links] : placements_)
+    reservations.push_back({links, &account->quota.efficiency, get_load(*account, load_)});
+  work_ += reserve_loads(reservations, ledger_);
+}
+
+void Packing::store_ledgers(Sample& sample) {
+  sample.ledger = std::move(ledger_);
+  std::vector<Reservation> reservations;
+  std::deque<LinkFilter> filters;
   for (const auto& [account, links] : placements_) {
-    const double load = get_load(*account, load_);
-    work_ += account_work + links.size();
-    reservations.push_back({links, &account->quota.efficiency, load, amount_count,
-                            BeamLedger::get_reservation_size(links)});
-    amount_count += reservations.back().size;
+    const RestrictedQuota& quota = account->quota.restricted;
+    const Restriction* const restriction = quota.reserved_restriction.get();
+    if (quota.reserved <= 0 || restriction == nullptr) continue;
+    reservations.push_back({filters.emplace_back().select_links(links, restriction->min_bin),
+                            &restriction->efficiency, quota.reserved});
   }
-  std::vector<float> amounts(amount_count);
-  const auto get_amounts = [&](const Reservation& reservation) {
-    return std::span(amounts).subspan(reservation.offset, reservation.size);
-  };
-  for (const Reservation& each : reservations)
-    ledger_.reserve_load(each.links, *each.efficiency, each.load, get_amounts(each));
-  // The order of placement can fill or overdraw beams while others have room. Placing their tiles
-  // again moves those that have an alternative, which frees capacity for those that have none.
-  for (const float slack_fraction : repair_slack_fractions) {
-    bool has_full_beam = false;
-    work_ += account_work * reservations.size();
-    for (const Reservation& each : reservations) {
-      if (!ledger_.is_reserved_above(each.links, nearly_full_fraction)) continue;
-      has_full_beam = true;
-      ledger_.release_reservation(each.links, get_amounts(each));
-      ledger_.reserve_load(each.links, *each.efficiency, each.load, get_amounts(each),
-                           units_per_beam * slack_fraction);
-      work_ += each.links.size() / 4;
-    }
-    if (!has_full_beam) break;
-  }
+  sample.restricted_ledger = BeamLedger(Constraint::minimums);
+  work_ += reserve_loads(reservations, sample.restricted_ledger);
 }
 
 std::vector<std::pair<const TileAccount*, double>> Packing::list_excess_shares() const {
@@ -121,8 +147,8 @@ std::size_t rebuild_area(LocalArea& area, AccountTable& accounts, const Workers&
   std::vector<std::size_t> works(area.samples.size());
   workers.run_tasks(works.size(), typical_link_count * members.size(), [&](std::size_t index) {
     Packing packing(area.samples[index], index, members, PackedLoad::quotas);
+    packing.store_ledgers(area.samples[index]);
     works[index] = packing.get_work();
-    area.samples[index].ledger = packing.take_ledger();
   });
   area.is_changed = false;
   area.awaits_rebuild = false;

@@ -30,7 +30,8 @@ class Packing {
 
   /// In links.
   std::size_t get_work() const { return work_; }
-  BeamLedger take_ledger() { return std::move(ledger_); }
+  /// Replaces the ledgers of `sample`. It follows a packing of quotas.
+  void store_ledgers(Sample& sample);
   /// Returns each tile whose minimums overdraw its beams, with the share of them that does.
   std::vector<std::pair<const TileAccount*, double>> list_excess_shares() const;
 

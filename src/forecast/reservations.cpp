@@ -148,6 +148,8 @@ std::optional<Fit> Reservations::test_quota(TileAccount& account, bool needs_cur
   if (quota.survey_epoch < window_.get_start_epoch()) return std::nullopt;
   const double required = account.get_required();
   if (quota.is_verified && required <= std::min(quota.reserved, quota.limit) &&
+      quota.restricted.has_all_restrictions(account.demand) &&
+      account.get_restricted_load() <= quota.restricted.reserved &&
       is_quota_current(account, required, needs_current_limit))
     return Fit::fits;
   if (required > quota.limit && !quota.may_have_room &&

@@ -26,10 +26,12 @@ class RouteRoom {
             const auto& get_beam_units, const auto& get_feeder_kbps, const auto& get_gateway_kbps)
       : links_(links), constraint_(constraint) {
     const double units_per_kbps = 1 / std::max<double>(efficiency.kbps_per_unit, 1e-3);
+    const double units_per_feeder_kbps =
+        1 / std::max<double>(efficiency.feeder_kbps_per_unit, 1e-3);
     for (const TileLink& link : links) {
       capacities_.push_back(std::min<double>(
           get_beam_units(link) * efficiency[link.snr_bin] * links.get_route(link).bandwidth_scale,
-          get_feeder_kbps(link) * units_per_kbps));
+          get_feeder_kbps(link) * units_per_feeder_kbps));
     }
     for (const GatewayId gateway : index_gateways())
       gateway_parts_.push_back(get_gateway_kbps(gateway) * units_per_kbps);

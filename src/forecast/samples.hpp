@@ -34,6 +34,8 @@ struct Sample {
   Epoch epoch = 0;
   bool is_local = false;
   BeamLedger ledger;
+  /// Has the restricted minimums once more, without the others. See restrictions.hpp.
+  BeamLedger restricted_ledger{Constraint::minimums};
 };
 
 /// One of the equidistant instants of the first orbit. It applies to all tiles.

@@ -10,7 +10,9 @@ constexpr double max_moved_share = 0.2;
 
 const std::vector<Epoch>* ScreeningCache::find_epochs(const Key& key) const {
   for (const auto& [stored, epochs] : entries_) {
-    if (stored.centre_tile != key.centre_tile || stored.revision != key.revision) continue;
+    if (stored.centre_tile != key.centre_tile || stored.revision != key.revision ||
+        stored.highest_min_bin < key.highest_min_bin)
+      continue;
     double moved_share = 0;
     for (const auto& [tile, share] : key.load_shares) {
       const auto previous = stored.load_shares.find(tile);

@@ -14,6 +14,7 @@ class ScreeningCache {
   struct Key {
     TileId centre_tile{};
     std::uint32_t revision = 0;            ///< Of the later orbits.
+    std::uint8_t highest_min_bin = 0;      ///< See `ContentionScan`.
     std::map<TileId, double> load_shares;  ///< They sum to 1.
   };
 

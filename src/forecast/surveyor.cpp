@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "forecast/restriction_survey.hpp"
+
 namespace skylease::forecast {
 namespace {
 
@@ -19,20 +21,9 @@ constexpr double concentrated_load_fraction = 0.1;
 /// A search costs about as much as this many links per satellite of the network.
 constexpr std::size_t search_work_factor = 6;
 
-constexpr double contended_fraction = 0.5;
-
-Efficiency get_efficiency(const UnitProfile& profile, double backhaul_kbps, double derating = 1) {
-  Efficiency efficiency{};
-  efficiency.kbps_per_unit =
-      static_cast<float>((profile[reference_bin] > 0 ? backhaul_kbps / profile[reference_bin]
-                                                     : reference_unit_rate_kbps) /
-                         derating);
-  std::ranges::transform(profile, efficiency.begin(), [&](double units) {
-    return static_cast<float>(units > 0 && profile[reference_bin] > 0
-                                  ? derating * profile[reference_bin] / units
-                                  : derating);
-  });
-  return efficiency;
+Efficiency get_minimum_efficiency(const TileDemand& demand, double derating = 1) {
+  const UnitProfile& profile = demand.get_profiles().minimum;
+  return make_efficiency(profile, profile[reference_bin], demand.get_minimum_rates(), derating);
 }
 
 /// Returns infinity if no instant is covered.
@@ -135,8 +126,9 @@ void survey_floors(Survey& survey) {
   UnitProfile profile{};
   std::ranges::transform(minimum_profile, best_effort_profile, profile.begin(), std::plus{});
   const auto [minimum_kbps, best_effort_kbps] = account.demand.get_backhaul_kbps();
+  const double rate_kbps = minimum_kbps + best_effort_kbps;
   const Efficiency& efficiency = account.quota.efficiency =
-      get_efficiency(profile, minimum_kbps + best_effort_kbps);
+      make_efficiency(profile, profile[reference_bin], {rate_kbps, rate_kbps});
   double& capacity = survey.sampled_capacity = infinity;
   std::size_t& path_count = account.outlook.min_path_count =
       std::numeric_limits<std::size_t>::max();
@@ -205,9 +197,8 @@ std::vector<Survey> TileSurveyor::survey_links(std::span<TileAccount* const> acc
   for (Survey& survey : surveys) {
     TileAccount& account = *survey.account;
     account.outlook = model.outlook;
-    account.quota.efficiency = get_efficiency(account.demand.get_profiles().minimum,
-                                              account.demand.get_backhaul_kbps().minimum,
-                                              model.quota.efficiency[reference_bin]);
+    account.quota.efficiency =
+        get_minimum_efficiency(account.demand, model.quota.efficiency[reference_bin]);
     survey.regular_links = find_regular_links(window_, account.tile, account.centre);
     list_instants(survey);
   }
@@ -234,6 +225,7 @@ std::vector<Survey> TileSurveyor::survey_tiles(std::span<TileAccount* const> acc
           survey_floors(survey);
         } else {
           survey_minimums(survey, epoch, needs_own_search || survey.account->has_heavy_bookings);
+          survey_restrictions(survey);
         }
         survey.free_capacity = find_free_capacity(survey);
       });
@@ -291,8 +283,7 @@ void TileSurveyor::survey_minimums(Survey& survey, Epoch epoch, bool needs_own_s
   outlook.min_feeder_kbps = unlimited_kbps;
   outlook.link_snrs_db.fill(std::numeric_limits<float>::max());
   const UnitProfile& profile = account.demand.get_profiles().minimum;
-  const double backhaul_kbps = account.demand.get_backhaul_kbps().minimum;
-  const Efficiency efficiency = get_efficiency(profile, backhaul_kbps);
+  const Efficiency efficiency = get_minimum_efficiency(account.demand);
   double sampled = infinity;
   double intact = infinity;
   for (const auto& [sample, links] : survey.instants) {
@@ -309,6 +300,7 @@ void TileSurveyor::survey_minimums(Survey& survey, Epoch epoch, bool needs_own_s
   double surviving = sampled;
   const auto merge_instants = [&](const TightInstants& instants) {
     if (instants.covered.empty() && !instants.gap_epoch) return;
+    survey.searched_instants.push_back(&instants);
     if (instants.get_min_path_count() <= outlook.min_path_count) {
       outlook.min_path_count = instants.get_min_path_count();
       outlook.sparsest_epoch = instants.find_sparsest_epoch();
@@ -363,7 +355,7 @@ void TileSurveyor::survey_minimums(Survey& survey, Epoch epoch, bool needs_own_s
   outlook.surviving_capacity = surviving;
   outlook.surviving_fraction = surviving / intact;
   account.quota.efficiency = is_derating_ && sampled < infinity
-                                 ? get_efficiency(profile, backhaul_kbps, surviving / sampled)
+                                 ? get_minimum_efficiency(account.demand, surviving / sampled)
                                  : efficiency;
 }
 
@@ -383,6 +375,7 @@ void TileSurveyor::update_limit(const Survey& survey, double free_capacity, Epoc
   const double used_capacity = sampled < infinity ? sampled - free_capacity : quota.reserved;
   outlook.is_contended =
       used_capacity + std::max(0.0, required - quota.reserved) > contended_fraction * surviving;
+  outlook.is_contended |= update_restriction_limits(survey);
   // Only a scan can rank instants by capacity, and so tell which ones to ignore.
   const bool trusts_samples = window_.get_horizon().ignored_time_share > 0 && !is_derating_ &&
                               outlook.is_contended && sampled < infinity;
@@ -485,6 +478,7 @@ std::size_t sum_work(std::span<const Survey> surveys) {
 }
 
 double grow_quota(const Survey& survey) {
+  grow_restricted_quota(survey);
   Quota& quota = survey.account->quota;
   const double required = survey.account->get_required();
   if (required <= quota.reserved) return 0;

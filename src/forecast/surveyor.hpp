@@ -27,6 +27,8 @@ struct Survey {
   /// The least capacity on empty beams at these instants; infinite if none is covered.
   double sampled_capacity = 0;
   TileLinks tightest_links;  ///< At `Outlook::tightest`.
+  /// The results of searches that the outlook includes.
+  boost::container::small_vector<const TightInstants*, 2> searched_instants;
   double free_capacity = 0;  ///< In the ledgers, at the time of the survey.
   /// The tile's further requests that the caller has.
   std::size_t waiting_count = 0;

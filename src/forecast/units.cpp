@@ -1,6 +1,7 @@
 #include "forecast/units.hpp"
 
 #include <cmath>
+#include <utility>
 
 #include "topology/uplink.hpp"
 
@@ -9,7 +10,11 @@ namespace {
 
 constexpr std::size_t max_table_count = 1024;
 
-/// A user without signal is charged as if it had the lowest CQI.
+/// Minimums that fill a beam or feeder link are charged this share of it together, so that all of
+/// them fit beside the sampling margin.
+constexpr double filled_fraction = 1 - 1.2 * sampling_margin;
+
+/// A user without signal is charged as if it had the lowest CQI. See `UserCost::min_bin`.
 Cqi get_charged_cqi(double snr_db) { return std::max<Cqi>(1, get_cqi(snr_db)); }
 
 double get_fractional_units(double rate_kbps, double snr_db) {
@@ -19,7 +24,45 @@ double get_fractional_units(double rate_kbps, double snr_db) {
 /// Clamps `value` to [0, `limit`]; NaN gives 0.
 double clamp_index(double value, double limit) { return std::min(std::max(0.0, value), limit); }
 
+/// True if a floor at `cqi`, a result of `get_floor_cqi`, can carry the minimum or a part of it.
+bool can_place_floor(const ServiceTerms& terms, Cqi cqi, Bandwidth bandwidth) {
+  return cqi > 0 && (terms.max_links > 1 ||
+                     get_required_units(terms.min_rate_bps, cqi, bandwidth) <= units_per_beam);
+}
+
+/// Returns the share of a feeder link that each minimum takes if such minimums fill all of them,
+/// or 0 if none fits. Whole floors come first, and split minimums take the remainders.
+double compute_feeder_share(double rate_kbps, int max_links, double feeder_kbps) {
+  const double whole_count = std::floor(feeder_kbps / rate_kbps);
+  const double remainder_kbps = feeder_kbps - whole_count * rate_kbps;
+  double split_count = remainder_kbps / rate_kbps;
+  // Each split minimum then fills `max_links - 1` remainders, and shares one with others.
+  if (const double last_part_kbps = rate_kbps - (max_links - 1) * remainder_kbps;
+      last_part_kbps > 0) {
+    const double sharing_count = std::floor(remainder_kbps / last_part_kbps);
+    split_count = sharing_count / (sharing_count * (max_links - 1) + 1);
+  }
+  return whole_count + split_count > 0 ? 1 / (whole_count + split_count) : 0;
+}
+
 }  // namespace
+
+bool can_use_cell(const AdmissionLoad& load, double cell_snr_db) {
+  const UplinkChannel channel{get_return_carrier({}), get_cqi(cell_snr_db - load.loss_db),
+                              load.uplink_loss.to_db()};
+  return can_place_floor(load.terms, get_floor_cqi(channel, PairedMinimum::from_terms(load.terms)),
+                         {});
+}
+
+AdmissionLoad remove_unusable_cells(AdmissionLoad load) {
+  if (!load.cell || load.terms.min_rate_bps == 0) return load;
+  if (load.backup_cell && !can_use_cell(load, load.backup_cell_snr_db)) load.backup_cell.reset();
+  if (!can_use_cell(load, load.cell_snr_db)) {
+    load.cell = std::exchange(load.backup_cell, std::nullopt);
+    load.cell_snr_db = load.backup_cell_snr_db;
+  }
+  return load;
+}
 
 UnitProfile make_clear_sky_profile(double rate_kbps) {
   UnitProfile profile{};
@@ -39,7 +82,11 @@ UnitCosts::UnitCosts(const Network& network, const Tunables& tunables)
       bin_offset_db_(get_bin_offset_db(network)),
       table_size_((highest_table_snr_db + bin_offset_db_ - lowest_table_snr_db) * bins_per_db + 1),
       carriers_(list_return_carriers(network.payloads, network.satellites)) {
-  best_effort_table_.backhaul_kbps = tunables.best_effort_floor_kbps;
+  for (const Payload& payload : network.payloads) {
+    if (payload.feeder_bps) feeder_rates_kbps_.push_back(*payload.feeder_bps / 1000.0);
+  }
+  best_effort_table_.backhaul_kbps = best_effort_table_.feeder_kbps =
+      tunables.best_effort_floor_kbps;
   for (int index = 0; index < table_size_; ++index) {
     best_effort_table_.satellite_units.push_back(
         get_fractional_units(tunables.best_effort_floor_kbps, get_table_snr_db(index)));
@@ -78,13 +125,6 @@ bool UnitCosts::is_sized_for_uplink(const AdmissionLoad& load) const {
          });
 }
 
-bool UnitCosts::lacks_power_for_cell(const AdmissionLoad& load) const {
-  const Cqi cqi = get_charged_cqi(load.cell_snr_db - load.loss_db - fade_margin_db_);
-  return load.terms.has_uplink() &&
-         get_floor_cqi({get_return_carrier({}), cqi, load.uplink_loss.to_db()},
-                       PairedMinimum::from_terms(load.terms)) == 0;
-}
-
 UserCost UnitCosts::get_user_cost(const AdmissionLoad& load) {
   const bool has_minimum = load.terms.min_rate_bps > 0;
   const Table& table = has_minimum ? get_min_rate_table(load) : best_effort_table_;
@@ -98,8 +138,11 @@ UserCost UnitCosts::get_user_cost(const AdmissionLoad& load) {
       (load.cell_snr_db - loss_db - lowest_table_snr_db) * bins_per_db, table_size_ - 1));
   const std::vector<double>& cell_units =
       table.cell_units.empty() ? table.satellite_units : table.cell_units;
+  const double first_usable_bin =
+      table.first_usable_index - std::floor((max_offset_db - satellite_loss_db) * bins_per_db);
   return {std::span(table.satellite_units).subspan(offset).first<snr_bin_count>(),
-          cell_units[cell_index], table.backhaul_kbps};
+          cell_units[cell_index], table.backhaul_kbps, table.feeder_kbps,
+          static_cast<SnrBin>(has_minimum ? clamp_index(first_usable_bin, snr_bin_count) : 0)};
 }
 
 const UnitCosts::Table& UnitCosts::get_min_rate_table(const AdmissionLoad& load) {
@@ -107,7 +150,6 @@ const UnitCosts::Table& UnitCosts::get_min_rate_table(const AdmissionLoad& load)
   if (min_rate_tables_.size() > max_table_count) {
     min_rate_tables_.clear();
   }
-  const bool is_indivisible = terms.max_links == 1;
   const std::uint64_t uplink_bps = terms.get_min_uplink_bps();
   const double uplink_loss_db = uplink_bps > 0 ? get_charged_uplink_loss_db(load) : 0;
   const auto to_byte = [](UplinkLoss loss) { return static_cast<std::uint8_t>(loss.steps); };
@@ -116,38 +158,51 @@ const UnitCosts::Table& UnitCosts::get_min_rate_table(const AdmissionLoad& load)
                       : uplink_bps << 16 | to_byte(load.uplink_loss) << 8 |
                             to_byte(UplinkLoss::from_db(static_cast<float>(uplink_loss_db)));
   const auto [entry, inserted] = min_rate_tables_.try_emplace(
-      {std::uint64_t{terms.min_rate_bps} << 1 | std::uint64_t{is_indivisible}, uplink_key});
+      {std::uint64_t{terms.min_rate_bps} << 8 | terms.max_links, uplink_key});
   Table& table = entry->second;
   if (!inserted) return table;
-  table.satellite_units =
-      compute_min_rate_units(terms, carriers_, uplink_loss_db, table.backhaul_kbps);
+  table = compute_min_rate_table(terms, carriers_, uplink_loss_db);
+  table.feeder_kbps = table.backhaul_kbps;
+  for (const double feeder_kbps : feeder_rates_kbps_) {
+    const double share = compute_feeder_share(table.backhaul_kbps, terms.max_links, feeder_kbps);
+    table.feeder_kbps = std::max(table.feeder_kbps,
+                                 share * filled_fraction * usable_backhaul_fraction * feeder_kbps);
+  }
   const std::array cell_carriers{get_return_carrier({})};
   if (uplink_bps > 0 || !std::ranges::equal(carriers_, cell_carriers)) {
-    table.cell_units =
-        compute_min_rate_units(terms, cell_carriers, load.uplink_loss.to_db(), table.backhaul_kbps);
+    Table cell_table = compute_min_rate_table(terms, cell_carriers, load.uplink_loss.to_db());
+    table.cell_units = std::move(cell_table.satellite_units);
+    table.backhaul_kbps = std::max(table.backhaul_kbps, cell_table.backhaul_kbps);
+    table.feeder_kbps = std::max(table.feeder_kbps, cell_table.backhaul_kbps);
   }
   return table;
 }
 
-std::vector<double> UnitCosts::compute_min_rate_units(const ServiceTerms& terms,
-                                                      std::span<const ReturnCarrier> carriers,
-                                                      double uplink_loss_db,
-                                                      double& backhaul_kbps) const {
-  std::vector<double> table(table_size_);
+UnitCosts::Table UnitCosts::compute_min_rate_table(const ServiceTerms& terms,
+                                                   std::span<const ReturnCarrier> carriers,
+                                                   double uplink_loss_db) const {
+  Table table{.satellite_units = std::vector<double>(table_size_)};
   const PairedMinimum minimum = PairedMinimum::from_terms(terms);
   for (const ReturnCarrier& carrier : carriers) {
     const Bandwidth bandwidth = carrier.forward_bandwidth;
     for (int index = 0; index < table_size_; ++index) {
       const UplinkChannel channel{carrier, get_cqi(get_table_snr_db(index)), uplink_loss_db};
-      const Cqi cqi = std::max<Cqi>(1, get_floor_cqi(channel, minimum));
+      const Cqi floor_cqi = get_floor_cqi(channel, minimum);
+      if (!can_place_floor(terms, floor_cqi, bandwidth))
+        table.first_usable_index = std::max(table.first_usable_index, index + 1);
+      const Cqi cqi = std::max<Cqi>(1, floor_cqi);
       const std::uint32_t units = get_required_units(terms.min_rate_bps, cqi, bandwidth);
-      backhaul_kbps = std::max(backhaul_kbps, units * (get_unit_rate_bps(cqi, bandwidth) / 1000.0));
+      table.backhaul_kbps =
+          std::max(table.backhaul_kbps, units * (get_unit_rate_bps(cqi, bandwidth) / 1000.0));
       // A user with one link is also charged for the remainder of a beam that is full of such
       // users.
       const std::uint32_t users_per_beam = units_per_beam / units;
       const std::uint32_t charged_units =
-          terms.max_links == 1 && users_per_beam > 0 ? units_per_beam / users_per_beam : units;
-      table[index] = std::max(table[index], charged_units * bandwidth.get_scale());
+          terms.max_links == 1 && users_per_beam > 0
+              ? std::max(units, std::uint32_t(filled_fraction * units_per_beam) / users_per_beam)
+              : units;
+      double& entry = table.satellite_units[index];
+      entry = std::max(entry, charged_units * bandwidth.get_scale());
     }
   }
   return table;

@@ -46,11 +46,26 @@ using SnrHistogram = std::array<float, snr_bin_count>;
 /// Returns the profile of `rate_kbps` without loss, margin or rounding.
 UnitProfile make_clear_sky_profile(double rate_kbps);
 
+/// Minimums leave this fraction of each beam, feeder and gateway free, for the error of sampling.
+inline constexpr float sampling_margin = 0.005F;
+/// Floors may take this fraction of a feeder or gateway. The rest is for handovers, which hold a
+/// floor twice, and for first units.
+inline constexpr double usable_backhaul_fraction = 0.9;
+
 struct UserCost {
   std::span<const double, snr_bin_count> satellite_units;
   double cell_units = 0;
   double backhaul_kbps = 0;  ///< A minimum's floor carries its rate in whole units.
+  /// The same, with the remainder of a feeder link that `max_links` keeps such minimums from using.
+  double feeder_kbps = 0;
+  /// A minimum cannot use the links below this bin, whatever `satellite_units` has for them.
+  SnrBin min_bin = 0;
 };
+
+/// True if a cell whose planned SNR is `cell_snr_db` can carry a floor of the minimum `load`.
+bool can_use_cell(const AdmissionLoad& load, double cell_snr_db);
+/// Returns `load` without the cells that cannot carry its minimum.
+AdmissionLoad remove_unusable_cells(AdmissionLoad load);
 
 inline bool has_dedicated_copy(const ServiceTerms& terms) {
   return terms.min_rate_bps > 0 && terms.protection == Protection::dedicated && terms.max_links > 1;
@@ -73,8 +88,6 @@ class UnitCosts {
   double get_beam_rate_bps(const AdmissionLoad& load, double bin_snr_db) const;
   /// True if the uplink of `load` determines the size of its floors on a typical satellite.
   bool is_sized_for_uplink(const AdmissionLoad& load) const;
-  /// True if no modulation carries the uplink minimum of `load` to its cell.
-  bool lacks_power_for_cell(const AdmissionLoad& load) const;
 
  private:
   static constexpr int max_loss_db = 24;
@@ -85,6 +98,8 @@ class UnitCosts {
     std::vector<double> satellite_units;
     std::vector<double> cell_units;  ///< Empty if they are the same.
     double backhaul_kbps = 0;
+    double feeder_kbps = 0;
+    int first_usable_index = 0;  ///< Of `satellite_units`; its size if there is none.
   };
 
   static constexpr double get_table_snr_db(int index) {
@@ -96,16 +111,15 @@ class UnitCosts {
   /// Returns the loss of the uplink to satellites beyond the downlink's, with the margin as rain.
   double get_charged_uplink_loss_db(const AdmissionLoad& load) const;
   const Table& get_min_rate_table(const AdmissionLoad& load);
-  /// Returns the most that the minimum takes on any of `carriers`, and raises `backhaul_kbps`
-  /// likewise.
-  std::vector<double> compute_min_rate_units(const ServiceTerms& terms,
-                                             std::span<const ReturnCarrier> carriers,
-                                             double uplink_loss_db, double& backhaul_kbps) const;
+  /// Returns the most that the minimum takes on any of `carriers`, without cells and feeders.
+  Table compute_min_rate_table(const ServiceTerms& terms, std::span<const ReturnCarrier> carriers,
+                               double uplink_loss_db) const;
 
   double fade_margin_db_;
   int bin_offset_db_;
   int table_size_;
-  std::vector<ReturnCarrier> carriers_;  ///< Of the satellites.
+  std::vector<ReturnCarrier> carriers_;    ///< Of the satellites.
+  std::vector<double> feeder_rates_kbps_;  ///< Of the payloads that limit it.
   Table best_effort_table_{};
   /// The second part of a key is 0 without an uplink minimum.
   boost::unordered_flat_map<std::pair<std::uint64_t, std::uint64_t>, Table> min_rate_tables_;

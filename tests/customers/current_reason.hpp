@@ -9,7 +9,7 @@ namespace skylease {
 inline AdmissionReason read_current_reason(CustomerCluster& cluster, std::uint32_t user) {
   forecast::ProtectionCache protection(cluster.deployment.network,
                                        {cluster.deployment.scenario.run.duration});
-  return api::get_current_reason(protection, cluster.get_terminal(user));
+  return api::get_current_reason(cluster.deployment, protection, cluster.get_terminal(user));
 }
 
 }  // namespace skylease

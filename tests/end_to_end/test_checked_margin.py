@@ -6,7 +6,7 @@ import subprocess
 
 SCENARIO = """
 shells = [{ satellites = 48, planes = 1, phasing = 0, inclination_deg = 1 }]
-gateways = [{ lat_deg = 0, lon_deg = 9 }]
+gateways = [{ lat_deg = 0, lon_deg = 9 }, { lat_deg = 4, lon_deg = 22 }]
 run = { duration_s = 6, warmup_s = 4 }
 
 [[populations]]

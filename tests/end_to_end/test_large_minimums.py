@@ -6,7 +6,9 @@ import json
 import pytest
 
 EQUATORIAL_GATEWAYS = """
-gateways = [{ lat_deg = 0, lon_deg = 9 }, { lat_deg = 4, lon_deg = 22 }, { lat_deg = -4, lon_deg = -2 }]
+gateways = [
+  { lat_deg = 0, lon_deg = 9 }, { lat_deg = 4, lon_deg = 22 }, { lat_deg = -4, lon_deg = -2 },
+]
 """
 # Each population has the same geometry at another phase. Five satellites carry five whole minimums,
 # and the sixth in the remainders of their feeder links.

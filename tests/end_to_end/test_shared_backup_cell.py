@@ -7,7 +7,7 @@ from pathlib import Path
 NETWORK = """
 run = { start = 2024-11-18T12:00:00Z, duration_s = 16, seed = 1 }
 shells = [{ satellites = 24, planes = 1, inclination_deg = 0, altitude_km = 1000 }]
-gateways = [{ lat_deg = 55, lon_deg = 10 }]
+gateways = [{ lat_deg = 55, lon_deg = 10 }, { lat_deg = 55, lon_deg = 12 }]
 ground_cells = [
   { name = "south", lat_deg = 59.85, lon_deg = 10 },
   { name = "middle", lat_deg = 60, lon_deg = 10 },

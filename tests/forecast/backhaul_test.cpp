@@ -133,7 +133,8 @@ TEST(Backhaul, BentPipeCoversOnlyNearAGateway) {
 
 TEST(Backhaul, ProtectionNeedsASecondGateway) {
   for (const Network& network :
-       {make_network(bent_pipe, {{site}, {{0, 100}}}), make_network({}, {{site, 1000 * mbps}})}) {
+       {make_network(bent_pipe, {{site}, {{0, 100}}}), make_network({}, {{site, 1000 * mbps}}),
+        make_network({}, {{site}})}) {
     EXPECT_EQ(evaluate_alone(network).reason, AdmissionReason::unprotected);
     EXPECT_EQ(
         evaluate_alone(network, make_load({.min_rate_bps = 1, .require_protection = true})).reason,
@@ -141,7 +142,25 @@ TEST(Backhaul, ProtectionNeedsASecondGateway) {
     EXPECT_FALSE(forecast::is_protected(network, {}, site, 0));
   }
   EXPECT_TRUE(forecast::is_protected(make_network(bent_pipe, {{site}, {{0, 20}}}), {}, site, 0));
-  EXPECT_EQ(evaluate_alone(make_network({}, {{site}})), AdmissionVerdict{true});
+  EXPECT_EQ(evaluate_alone(make_network({}, {{site}, {site}})), AdmissionVerdict{true});
+}
+
+TEST(Backhaul, FeedersCarryOnlyTheFloorsThatTheLinkLimitAllows) {
+  const Network network = make_network({.feeder_bps = 100 * mbps}, {{site}, {site}});
+  const auto count_admissions = [&](std::uint32_t rate_mbps, std::uint8_t max_links) {
+    const Saturation saturation =
+        admit_until_refused(network, {make_load({rate_mbps * 1'000'000, max_links})});
+    EXPECT_EQ(saturation.bottleneck.kind, BottleneckKind::feeder);
+    return std::lround(saturation.rate_mbps / rate_mbps);
+  };
+  // Four satellites remain after a failure, and minimums take at most 90 Mbit/s of each.
+  EXPECT_EQ(count_admissions(55, 1), 4);
+  EXPECT_EQ(count_admissions(55, 3), 6);
+  EXPECT_EQ(count_admissions(44, 1), 8);
+  EXPECT_EQ(count_admissions(48, 1), 7);
+  // Two remainders of 29 Mbit/s do not carry a fifth minimum, but three do.
+  EXPECT_EQ(count_admissions(71, 2), 4);
+  EXPECT_EQ(count_admissions(71, 3), 5);
 }
 
 TEST(Backhaul, FeedersLimitMinimumsAfterASatelliteFails) {

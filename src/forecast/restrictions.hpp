@@ -1,0 +1,56 @@
+// A *restricted* minimum cannot use the weakest links of its tile: it has no signal or no uplink
+// there, or it has one link and exceeds their beams. Besides fitting with all others, restricted
+// minimums must fit the links that they can use. See journal/restricted-minimums.md.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "forecast/demand.hpp"
+#include "forecast/links.hpp"
+
+namespace skylease::forecast {
+
+/// The minimums of a tile that can use no link below `min_bin`. Loads are in reference units.
+struct Restriction {
+  SnrBin min_bin = 0;
+  Efficiency efficiency{};
+  double capacity = 0;  ///< On empty beams, at the tightest instant.
+  double limit = 0;     ///< The same beside the restricted minimums of other tiles.
+  Bottleneck bottleneck;
+};
+
+/// The restricted minimums of one tile. All of them together have a reservation in
+/// `Sample::restricted_ledger`.
+struct RestrictedQuota {
+  /// Returns the highest `min_bin` of the restricted minimums of `demand`, or 0 without any.
+  SnrBin get_highest_min_bin(const TileDemand& demand) const;
+  /// True if `restrictions` has an entry for each restricted minimum of `demand`.
+  bool has_all_restrictions(const TileDemand& demand) const;
+
+  /// Of the tile's links at the regular samples. Absent before the first survey.
+  std::optional<SnrBin> lowest_link_bin;
+  /// Of the last survey, in ascending order of `min_bin`. Each includes the later ones.
+  std::vector<Restriction> restrictions;
+  double reserved = 0;
+  /// The first of `restrictions` at the last growth of `reserved`.
+  std::shared_ptr<const Restriction> reserved_restriction;
+};
+
+/// Selects the links at or above an SNR bin.
+class LinkFilter {
+ public:
+  /// The result is valid until the next call.
+  TileLinks select_links(TileLinks links, SnrBin min_bin);
+
+ private:
+  std::vector<TileLink> links_;
+};
+
+/// True if `usable_links`, a part of `links`, can carry load after any failure that `links`
+/// survive.
+inline bool survives_failures(TileLinks usable_links, TileLinks links) {
+  return usable_links.size() >= std::min<std::size_t>(links.size(), 2);
+}
+
+}  // namespace skylease::forecast
