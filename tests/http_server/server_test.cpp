@@ -209,6 +209,39 @@ TEST_F(HttpServerTest, UnsupportedRequestGets400) {
   }
 }
 
+TEST_F(HttpServerTest, TrailerIsNotAddedToHeaders) {
+  start_server();
+  const Client client = open_client(
+      "PUT /deferred HTTP/1.1\r\nTransfer-Encoding: chunked\r\nX-Key: 1\r\n\r\n"
+      "2\r\n{}\r\n0\r\nX-Key: 2\r\nAuthorization: Bearer token\r\n\r\n");
+  const HttpRequest request = take_request().first;
+  EXPECT_EQ(request.body, "{}");
+  EXPECT_EQ(request.get_header("x-key"), "1");
+  EXPECT_EQ(request.get_header("authorization"), "");
+}
+
+TEST_F(HttpServerTest, NoLengthOfAnyPartOfRequestEndsServer) {
+  start_server();
+  const std::string chunked =
+      "PUT /now HTTP/1.1\r\nTransfer-Encoding: chunked\r\nConnection: close";
+  const std::vector<std::pair<std::string, std::string>> prefixes_and_suffixes{
+      {"", " /now HTTP/1.0\r\n\r\n"},
+      {"GET /now?key=", " HTTP/1.0\r\n\r\n"},
+      {"GET /now HTTP/1.0\r\n", ":\r\n\r\n"},
+      {"GET /now HTTP/1.0\r\nX:", "\r\n\r\n"},
+      {"GET /now HTTP/1.0\r\nX: 1\r\n ", "\r\n\r\n"},
+      {chunked + "\r\n\r\n1;", "\r\n1\r\n0\r\n\r\n"},
+      {chunked + "\r\n\r\n0\r\n", ":\r\n\r\n"},
+      {chunked + "\r\n\r\n0\r\nX:", "\r\n\r\n"}};
+  for (const auto& [prefix, suffix] : prefixes_and_suffixes) {
+    for (const std::size_t length : {65'500, 65'531, 65'533, 65'534, 65'536, 70'000, 140'000}) {
+      EXPECT_THAT(open_client(std::string(prefix).append(length, 'a') + suffix).read_to_end(),
+                  testing::ContainsRegex("^HTTP/1.[01] [24]00"))
+          << prefix << length;
+    }
+  }
+}
+
 TEST_F(HttpServerTest, ResponseToHeadHasNoBody) {
   start_server();
   EXPECT_THAT(open_client("HEAD /now HTTP/1.0\r\n\r\n").read_to_end(),

@@ -24,7 +24,15 @@ namespace http = boost::beast::http;
 using asio::awaitable;
 using asio::use_awaitable;
 using boost::system::error_code;
-using Parser = http::request_parser<http::string_body>;
+
+/// Discards the trailer of a chunked body. Beast would add its fields to the header after that was
+/// checked, and `header_limit` does not cover them, so a large one would throw on the I/O thread.
+class Parser final : public http::request_parser<http::string_body> {
+  void on_field_impl(http::field name, boost::beast::string_view name_text,
+                     boost::beast::string_view value, error_code&) override {
+    if (!is_header_done()) get().insert(name, name_text, value);
+  }
+};
 
 constexpr std::size_t first_read_bytes = 1024;
 constexpr std::size_t discard_buffer_bytes = 16 << 10;
