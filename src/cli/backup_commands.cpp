@@ -26,11 +26,8 @@ struct BackupArguments : OperatorOptions {
     for (const auto& [name, reason] : summary.omitted_hosts)
       fmt::print(stderr, "warning: the backup lacks host {}: {}\n", name, reason);
     print_result(result, text);
-    if (summary.lost_majority) {
-      throw std::runtime_error(
-          *summary.lost_majority +
-          ". It can lack confirmed changes, and needs `recover` after `restore`");
-    }
+    if (!summary.defects.empty())
+      throw std::runtime_error(fmt::to_string(fmt::join(summary.defects, "\n")));
   }
 };
 

@@ -11,7 +11,9 @@
 #include "operations/backup_majorities.hpp"
 #include "operations/backup_sources.hpp"
 #include "runtime/directories/state_directory.hpp"
+#include "runtime/network/sealed_key_ring.hpp"
 #include "scenario/utc_time.hpp"
+#include "usage/usage_store.hpp"
 
 namespace skylease::operations {
 namespace {
@@ -139,6 +141,18 @@ Manifest store_snapshots(const std::vector<MachineSnapshot>& machines,
   return manifest;
 }
 
+/// A run key operates every machine, so a backup must not reveal one.
+void seal_run_keys(MachineSnapshot& machine) {
+  machine.read_file = [read_file = std::move(machine.read_file)](const std::string& name) {
+    std::string contents = read_file(name);
+    if (name != ClusterDirectory("").get_previous_keys_path()) return contents;
+    wire::PreviousKeys keys;
+    if (!keys.ParseFromString(contents))
+      throw std::runtime_error(fmt::format("{}: not a valid {}", name, keys.GetTypeName()));
+    return runtime::seal_key_ring(keys).SerializeAsString();
+  };
+}
+
 /// An interrupted backup has no manifest.
 void store_manifest(const fs::path& backup_directory, const Manifest& manifest) {
   runtime::store_private_file(backup_directory / runtime::backup_manifest_name,
@@ -162,16 +176,25 @@ BackupSummary create_backup(const fs::path& state_directory, const fs::path& bac
   const std::string own_name =
       runtime::read_state(runtime::get_state_path(state_directory)).host_name();
   const bool reaches_hosts = !own_name.empty() && runtime::is_launcher_running(state_directory);
-  const ClusterSnapshot cluster =
-      reaches_hosts ? open_cluster_snapshot(state_directory, timeout)
-                    : ClusterSnapshot{{open_local_snapshot(state_directory, timeout)}};
+  ClusterSnapshot cluster =
+      reaches_hosts
+          ? open_cluster_snapshot(state_directory, timeout, backup_directory)
+          : ClusterSnapshot{{open_local_snapshot(state_directory, timeout, backup_directory)}};
+  std::ranges::for_each(cluster.machines, seal_run_keys);
   const Manifest manifest = store_snapshots(cluster.machines, backup_directory, summary);
 
   std::map<std::string, std::string> read_errors;
-  for (const MachineSnapshot& machine : cluster.machines) {
-    read_errors.insert(machine.unreadable_replicas.begin(), machine.unreadable_replicas.end());
-    if (!own_name.empty())
-      summary.hosts.push_back(machine.host_name.empty() ? own_name : machine.host_name);
+  for (MachineSnapshot& machine : cluster.machines) {
+    const std::string& name = machine.host_name.empty() ? own_name : machine.host_name;
+    if (!name.empty()) summary.hosts.push_back(name);
+    if (const auto error = machine.unreadable_replicas.extract(usage::get_store_path(""))) {
+      summary.defects.push_back(
+          fmt::format("the backup lacks the service records{} ({}). {}, and repeat the backup",
+                      name.empty() ? "" : " of host " + name, error.mapped(),
+                      machine.host_name.empty() ? "Repair the disk or free some of its space"
+                                                : "Give its launcher's TMPDIR room for them"));
+    }
+    read_errors.merge(machine.unreadable_replicas);
   }
   if (const auto problem = find_lost_majority(backup_directory, read_errors, {}))
     throw std::runtime_error(*problem + "; repair the disk, or `replace` or `move` the replica");
@@ -180,11 +203,17 @@ BackupSummary create_backup(const fs::path& state_directory, const fs::path& bac
                path, error);
   }
   summary.omitted_hosts = cluster.host_errors;
-  summary.lost_majority = find_lost_majority(backup_directory, {}, cluster.host_errors);
   if (!own_name.empty() && !reaches_hosts) {
     for (const HostSpec& host : read_hosts(backup_directory)) {
       if (host.name != own_name) summary.omitted_hosts[host.name] = "this machine is stopped";
     }
+  }
+  if (const auto problem = find_lost_majority(backup_directory, {}, summary.omitted_hosts)) {
+    summary.defects.push_back(
+        *problem + ". It can lack confirmed changes, and needs `recover` after `restore`" +
+        (reaches_hosts ? ""
+                       : ". Run `backup` on a running machine. If all are stopped, run it on each, "
+                         "and restore each from its own backup"));
   }
   store_manifest(backup_directory, manifest);
   return summary;
@@ -196,8 +225,10 @@ fs::path create_upgrade_backup(const fs::path& state_directory) {
   const fs::path temporary_path = path.string() + ".new";
   fs::remove_all(temporary_path);
   BackupSummary summary = start_backup(temporary_path);
-  store_manifest(temporary_path, store_snapshots({open_local_snapshot(state_directory, timeout)},
-                                                 temporary_path, summary));
+  const MachineSnapshot snapshot = open_local_snapshot(state_directory, timeout, temporary_path);
+  for (const auto& [name, error] : snapshot.unreadable_replicas)
+    fmt::print(stderr, "warning: {} lacks {} ({})\n", path.string(), name, error);
+  store_manifest(temporary_path, store_snapshots({snapshot}, temporary_path, summary));
   // The earlier program can have run again since an interrupted upgrade.
   fs::remove_all(path);
   fs::rename(temporary_path, path);

@@ -18,8 +18,8 @@ struct BackupSummary {
   // These are empty for a cluster without `--host`, and after a restore.
   std::vector<std::string> hosts;
   std::map<std::string, std::string> omitted_hosts;  ///< With the reason.
-  /// Why a group can lack committed entries after a restore, because of `omitted_hosts`.
-  std::optional<std::string> lost_majority;
+  /// What confirmed data the backup can lack, each with its remedy. It can still be restored.
+  std::vector<std::string> defects;
 };
 
 /// Copies the `runtime::StateSnapshot` of every machine. Without a running launcher, it reaches

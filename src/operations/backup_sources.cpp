@@ -39,9 +39,10 @@ MachineSnapshot make_remote_snapshot(const fs::path& state_directory, const std:
 
 }  // namespace
 
-MachineSnapshot open_local_snapshot(const fs::path& state_directory, Duration timeout) {
+MachineSnapshot open_local_snapshot(const fs::path& state_directory, Duration timeout,
+                                    const fs::path& temporary_directory) {
   const auto state = std::make_shared<runtime::StateSnapshot>(
-      runtime::open_state_snapshot(state_directory, timeout));
+      runtime::open_state_snapshot(state_directory, timeout, temporary_directory));
   MachineSnapshot snapshot{
       .read_file = [state](const std::string& name) { return state->files.at(name).read_bytes(); },
       .unreadable_replicas = state->unreadable_replicas};
@@ -49,7 +50,8 @@ MachineSnapshot open_local_snapshot(const fs::path& state_directory, Duration ti
   return snapshot;
 }
 
-ClusterSnapshot open_cluster_snapshot(const fs::path& state_directory, Duration timeout) {
+ClusterSnapshot open_cluster_snapshot(const fs::path& state_directory, Duration timeout,
+                                      const fs::path& temporary_directory) {
   ClusterSnapshot cluster;
   ClusterClient(state_directory, timeout).wait_for([&]() -> std::optional<std::string> {
     std::vector<Host> hosts = list_hosts(state_directory);
@@ -59,7 +61,8 @@ ClusterSnapshot open_cluster_snapshot(const fs::path& state_directory, Duration 
     std::vector<Host> remote_hosts = hosts;
     std::erase_if(remote_hosts, std::mem_fn(&Host::is_local));
 
-    auto local = std::async(std::launch::async, open_local_snapshot, state_directory, timeout);
+    auto local = std::async(std::launch::async, open_local_snapshot, state_directory, timeout,
+                            temporary_directory);
     HostResults answers =
         broadcast_request(state_directory, remote_hosts, {{"command", "open_snapshot"}}, timeout);
     cluster = {{local.get()}, before.errors};

@@ -20,10 +20,13 @@ struct ClusterSnapshot {
   HostErrors host_errors;
 };
 
-MachineSnapshot open_local_snapshot(const std::filesystem::path& state_directory, Duration timeout);
+/// See `runtime::open_state_snapshot`.
+MachineSnapshot open_local_snapshot(const std::filesystem::path& state_directory, Duration timeout,
+                                    const std::filesystem::path& temporary_directory);
 /// Opens the snapshots of all machines at once, and again if a machine's network or layout changes
 /// meanwhile. Requires that the launcher of `state_directory` runs.
 ClusterSnapshot open_cluster_snapshot(const std::filesystem::path& state_directory,
-                                      Duration timeout);
+                                      Duration timeout,
+                                      const std::filesystem::path& temporary_directory);
 
 }  // namespace skylease::operations

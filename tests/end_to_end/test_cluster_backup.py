@@ -1,5 +1,6 @@
 """One `backup` on one machine restores every machine."""
 
+import re
 import shutil
 
 from lasting_cluster import USER_COUNT, start_hosts
@@ -31,6 +32,11 @@ def test_backup_restores_all_machines_after_most_replicas_moved(serving_hosts, t
     old_term = edge.get_region()["term"]
     assert sorted(hosts["b"].run_command("backup", "--output", backup)["hosts"]) == sorted(hosts)
     create_customers(edge, ["later"])
+    # Field 1 of the first element of `PreviousKeys.entries`.
+    run_key = re.search(rb"\x32\x24\x0a\x10(.{16})",
+                        (edge.directory / "cluster/previous.keys").read_bytes(), re.DOTALL)[1]
+    assert not [path for path in backup.rglob("*")
+                if path.is_file() and run_key in path.read_bytes()]
     destroy_hosts(hosts)
 
     assert "no such host" in edge.read_error("restore", backup, "--host", "z")
@@ -52,7 +58,8 @@ def test_backup_names_the_machines_that_it_lacks(serving_hosts, tmp_path):
     hosts["b"].run_command("down")
     assert "no majority" in edge.read_error("backup", "--output", tmp_path / "minority",
                                             expected_status=3)
-    stopped = hosts["b"].run_command("backup", "--output", tmp_path / "stopped")
+    stopped = hosts["b"].run_command("backup", "--output", tmp_path / "stopped",
+                                     expected_statuses=(3,))
     assert stopped["hosts"] == ["b"] and sorted(stopped["omitted_hosts"]) == ["a", "c", "edge"]
     destroy_hosts(hosts)
 

@@ -4,6 +4,7 @@
 
 #include "core/random.hpp"
 #include "protocol/token.hpp"
+#include "runtime/network/sealed_key_ring.hpp"
 #include "runtime/test_cluster.hpp"
 #include "specification/procedures.hpp"
 
@@ -173,6 +174,22 @@ TEST(KeyRingTest, NoOrderOfRotationsAndRestartsSeparatesTwoMachines) {
     }
     for (const KeyRing& ring : rings) EXPECT_EQ(ring.list_run_keys(), std::vector{key}) << seed;
   }
+}
+
+TEST(KeyRingTest, SealedRingOpensWithEachOfItsKeysAndRevealsNone) {
+  const std::vector run_keys{generate_key(), generate_key()};
+  KeyRing keys(run_keys[0], {2});
+  keys.begin_rotation(run_keys[1], {4});
+  const wire::PreviousKeys sealed = seal_key_ring(seal_key_ring(keys.get_previous_keys()));
+  for (const Key& key : run_keys)
+    EXPECT_EQ(sealed.SerializeAsString().find(std::string(key.begin(), key.end())),
+              std::string::npos);
+  EXPECT_EQ(KeyRing(run_keys[0], {2}, sealed).list_run_keys(), run_keys);
+  EXPECT_EQ(KeyRing(run_keys[1], {4}, sealed).list_run_keys(), run_keys);
+
+  const KeyRing later_keys({5}, {6}, sealed);
+  EXPECT_EQ(later_keys.list_run_keys(), std::vector(3, Key{5}));
+  EXPECT_TRUE(later_keys.accepts_key(keys.get_status().signing_id()));
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "core/errors.hpp"
 #include "history/file_io.hpp"
 #include "runtime/network/keys.hpp"
+#include "runtime/network/sealed_key_ring.hpp"
 #include "runtime/node_key.hpp"
 
 namespace skylease::runtime {
@@ -192,18 +193,22 @@ wire::Credential ClusterDirectory::read_credential(NodeAddress node) const {
 
 void ClusterDirectory::store_previous_keys(wire::PreviousKeys keys) const {
   keys.set_version(previous_keys_version);
-  store_private_file(get_cluster_path() / previous_keys_name, keys.SerializeAsString());
+  store_private_file(get_previous_keys_path(), keys.SerializeAsString());
 }
 
 wire::PreviousKeys ClusterDirectory::read_previous_keys() const {
-  const fs::path path = get_cluster_path() / previous_keys_name;
+  const fs::path path = get_previous_keys_path();
   if (!fs::exists(path)) return {};
   return read_message<wire::PreviousKeys>(
       path,
       [](const wire::PreviousKeys& keys) {
         return keys.run_key().size() == keys.token_key().size();
       },
-      previous_keys_version);
+      sealed_key_ring_version);
+}
+
+fs::path ClusterDirectory::get_previous_keys_path() const {
+  return get_cluster_path() / previous_keys_name;
 }
 
 bool ClusterDirectory::is_derived_entry(const fs::path& path) const {

@@ -60,6 +60,7 @@ class ClusterDirectory : public OutputDirectory {
   void store_previous_keys(wire::PreviousKeys keys) const;
   /// The result is empty before the first rotation.
   wire::PreviousKeys read_previous_keys() const;
+  std::filesystem::path get_previous_keys_path() const;
   /// Whether each start of a launcher creates the file or directory `path` anew.
   bool is_derived_entry(const std::filesystem::path& path) const;
 

@@ -4,6 +4,7 @@
 
 #include "deployment/deployment.hpp"
 #include "deployment/nodes.hpp"
+#include "runtime/directories/state_directory.hpp"
 #include "usage/usage_store.hpp"
 
 namespace skylease::runtime {
@@ -63,20 +64,42 @@ std::error_code find_read_error(const fs::path& path) try {
   return error.code() == std::errc::no_such_file_or_directory ? std::error_code() : error.code();
 }
 
-/// SQLite changes its file in place, so the snapshot is a temporary copy. The state directory's
-/// disk can be full.
-FrozenFile copy_service_records(const fs::path& path) {
-  std::string copy_path = fs::temp_directory_path() / "skylease-usage-XXXXXX";
-  FileDescriptor file(check_system_call(::mkostemp(copy_path.data(), O_CLOEXEC), copy_path));
-  const std::unique_ptr<const char, int (*)(const char*)> remover(copy_path.c_str(), ::unlink);
-  usage::UsageStore(path).write_copy(copy_path);
+FrozenFile freeze_file(FileDescriptor file) {
   const auto size = static_cast<std::size_t>(get_file_version(file).size);
   return {std::move(file), size};
 }
 
+/// SQLite changes its file in place, so the snapshot is a temporary copy. The state directory's
+/// disk can be full.
+FrozenFile copy_service_records(const fs::path& path, const fs::path& temporary_directory) {
+  std::string copy_path =
+      (temporary_directory.empty() ? fs::temp_directory_path() : temporary_directory) /
+      "skylease-usage-XXXXXX";
+  FileDescriptor file(check_system_call(::mkostemp(copy_path.data(), O_CLOEXEC), copy_path));
+  const std::unique_ptr<const char, int (*)(const char*)> remover(copy_path.c_str(), ::unlink);
+  usage::UsageStore(path).write_copy(copy_path);
+  return freeze_file(std::move(file));
+}
+
+void add_service_records(const fs::path& root, const fs::path& temporary_directory,
+                         StateSnapshot& snapshot) {
+  const std::string name = usage::get_store_path("");
+  if (!fs::exists(root / name)) return;
+  if (::access((root / name).parent_path().c_str(), W_OK) == 0 || is_launcher_running(root)) {
+    snapshot.files.emplace(name, copy_service_records(root / name, temporary_directory));
+    return;
+  }
+  // SQLite cannot open the store in a read-only directory, where nothing changes its files.
+  for (const std::string& file_name : {name, name + "-wal"}) {
+    if (fs::exists(root / file_name))
+      snapshot.files.emplace(file_name, freeze_file(open_file(root / file_name, O_RDONLY)));
+  }
+}
+
 }  // namespace
 
-StateSnapshot open_state_snapshot(const fs::path& state_directory, Duration timeout) {
+StateSnapshot open_state_snapshot(const fs::path& state_directory, Duration timeout,
+                                  const fs::path& temporary_directory) {
   const ClusterDirectory state(fs::canonical(state_directory));
   StateSnapshot snapshot;
   std::set<fs::path> omitted_paths = list_removed_directories(state);
@@ -97,12 +120,10 @@ StateSnapshot open_state_snapshot(const fs::path& state_directory, Duration time
   for (auto& [path, file] : open_consistent_files(
            [&] { return list_stored_directories(state, omitted_paths); }, is_stored, timeout))
     snapshot.files.emplace(path.lexically_relative(state.get_root()), std::move(file));
-  if (const fs::path path = usage::get_store_path(state.get_root()); fs::exists(path)) {
-    try {
-      snapshot.files.emplace(usage::get_store_path(""), copy_service_records(path));
-    } catch (const std::runtime_error& error) {
-      snapshot.unreadable_replicas[usage::get_store_path("")] = error.what();
-    }
+  try {
+    add_service_records(state.get_root(), temporary_directory, snapshot);
+  } catch (const std::runtime_error& error) {
+    snapshot.unreadable_replicas[usage::get_store_path("")] = error.what();
   }
   return snapshot;
 }

@@ -14,7 +14,9 @@ struct StateSnapshot {
   std::map<std::string, std::string> unreadable_replicas;
 };
 
-/// The cluster may be running. See `open_consistent_files` for `timeout`.
-StateSnapshot open_state_snapshot(const std::filesystem::path& state_directory, Duration timeout);
+/// The cluster may be running. `temporary_directory` needs room for the service records, and is by
+/// default the system's. See `open_consistent_files` for `timeout`.
+StateSnapshot open_state_snapshot(const std::filesystem::path& state_directory, Duration timeout,
+                                  const std::filesystem::path& temporary_directory = {});
 
 }  // namespace skylease::runtime

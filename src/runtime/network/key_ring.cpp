@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "protocol/token.hpp"
+#include "runtime/network/sealed_key_ring.hpp"
 #include "specification/parts.hpp"
 
 namespace skylease::runtime {
@@ -21,7 +22,8 @@ KeyRing::KeyRing(const Key& run_key, const Key& token_key, const wire::PreviousK
     entries_.push_back(
         {parse_key(stored.run_key(), description), parse_key(stored.token_key(), description)});
   };
-  std::ranges::for_each(previous.entries(), add_entry);
+  const wire::PreviousKeys unsealed = unseal_key_ring(previous, run_key);
+  std::ranges::for_each(unsealed.entries(), add_entry);
   if (!previous.run_key().empty()) add_entry(previous);
   begin_rotation(run_key, token_key);
   if (previous.has_switched()) std::swap(entries_.front(), entries_.back());
