@@ -19,6 +19,13 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 """
 
 
+def build_clock_library(directory, lag_s):
+    library = directory / "lagging_clock.so"
+    subprocess.run(["cc", "-shared", "-fPIC", f"-DLAG_S=({lag_s})", "-xc", "-", "-o", library],
+                   input=LAGGING_CLOCK_SOURCE, text=True, check=True)
+    return library
+
+
 def test_status_lists_an_isolated_gateway_until_its_clock_is_confirmed(program, tmp_path):
     with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
         cluster.start_cluster()
@@ -32,9 +39,7 @@ def test_hosts_do_not_adopt_a_time_before_their_last_run(make_hosts, tmp_path, m
         return host.run_program("up", "--state", host.directory, *host.up_arguments,
                                 "--timeout-s", 0, expected_statuses=(0, 2, 3))
 
-    library = tmp_path / "lagging_clock.so"
-    subprocess.run(["cc", "-shared", "-fPIC", f"-DLAG_S={LAG_S}", "-xc", "-", "-o", library],
-                   input=LAGGING_CLOCK_SOURCE, text=True, check=True)
+    library = build_clock_library(tmp_path, LAG_S)
     hosts = make_hosts(time.time() + 8)
     start_hosts(hosts)
     first_host, *other_hosts = hosts.values()
@@ -50,3 +55,13 @@ def test_hosts_do_not_adopt_a_time_before_their_last_run(make_hosts, tmp_path, m
     result = start_launcher(host)
     # On a slow machine, the first host's time can pass `last_epoch` before this start.
     assert "would decrease" in result.stderr or host.get_status()["epoch"] > last_epoch
+
+
+def test_first_host_adopts_the_time_of_running_hosts(serving_hosts, tmp_path, monkeypatch):
+    first_host, other_host, *_ = serving_hosts.values()
+    first_host.kill_launcher()
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(build_clock_library(tmp_path, -3600)))
+        time_s = first_host.start_cluster()["time_s"]
+    assert time_s < other_host.get_status()["time_s"] + 1
+    first_host.wait_until_healthy()

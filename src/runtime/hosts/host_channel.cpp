@@ -110,6 +110,7 @@ void HostChannel::handle_datagram(std::string_view bytes) {
   } else if (!message.clock_probe().has_response_us()) {
     message.mutable_clock_probe()->set_response_us(now.count());
     message.mutable_clock_probe()->set_accepts_bundles(bundling_ != nullptr);
+    message.mutable_clock_probe()->set_is_clock_in_use(is_clock_in_use_);
     merge_heartbeat(sender, message.clock_probe());
     if (const std::optional<Time> time = heartbeats_[sender])
       message.mutable_clock_probe()->set_heartbeat_us(time->count());
@@ -167,13 +168,22 @@ void HostChannel::add_clock_sample(std::size_t host_index, const wire::ClockProb
       2 * std::chrono::abs(sample.origin - best->origin) > round_trip + best->round_trip) {
     best = sample;
   }
+  best->is_in_use = probe.is_clock_in_use();
 }
 
 std::optional<ClockEstimate> HostChannel::get_clock_estimate(std::size_t host_index) const {
-  if (host_index == own_index_) return ClockEstimate{};
+  if (host_index == own_index_) return ClockEstimate{.is_in_use = is_clock_in_use_};
   const std::optional<ClockSample>& sample = clock_samples_[host_index];
   if (!sample) return std::nullopt;
-  return ClockEstimate{clock_.to_instant(Time::zero()) - sample->origin, sample->round_trip};
+  return ClockEstimate{clock_.to_instant(Time::zero()) - sample->origin, sample->round_trip,
+                       sample->is_in_use};
+}
+
+ClockEstimates HostChannel::list_clock_estimates() const {
+  ClockEstimates estimates(endpoints_.size());
+  for (std::size_t index = 0; index < estimates.size(); ++index)
+    estimates[index] = get_clock_estimate(index);
+  return estimates;
 }
 
 /// Probes the first host, those that have not answered yet, and one other in turn.

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "runtime/hosts/clock_selection.hpp"
 #include "runtime/hosts/host_bundling.hpp"
 #include "runtime/launcher.pb.h"
 #include "runtime/network/key_ring.hpp"
@@ -12,12 +13,6 @@
 #include "runtime/system/event_sources.hpp"
 
 namespace skylease::runtime {
-
-/// Another machine's clock minus this one's. The error is at most half of `round_trip`.
-struct ClockEstimate {
-  Duration offset{};
-  Duration round_trip{};
-};
 
 /// Encrypted datagrams between the launchers of a run. All messages are idempotent, so the
 /// channel needs no replay filter.
@@ -45,6 +40,10 @@ class HostChannel {
   /// Includes the heartbeats of earlier launchers of this host, as returned by the other hosts.
   std::optional<Time> get_last_heartbeat() const { return heartbeats_[own_index_]; }
 
+  /// Tells the other hosts that this host's nodes run on its clock, which is thus final.
+  void mark_clock_in_use() { is_clock_in_use_ = true; }
+  /// Has one entry per host.
+  ClockEstimates list_clock_estimates() const;
   /// Returns nothing if the host never answered.
   std::optional<ClockEstimate> get_clock_estimate(std::size_t host_index) const;
   bool has_bundling() const { return bundling_ != nullptr; }
@@ -58,6 +57,7 @@ class HostChannel {
   struct ClockSample {
     RunClock::Instant origin;  ///< The other machine's time 0, on this one's monotonic clock.
     Duration round_trip{};
+    bool is_in_use = false;
   };
 
   void merge_heartbeat(std::size_t host_index, const wire::ClockProbe& probe);
@@ -85,6 +85,7 @@ class HostChannel {
   std::vector<std::optional<ClockSample>> clock_samples_;
   std::vector<std::optional<Time>> heartbeats_;
   std::size_t probed_index_ = 0;
+  bool is_clock_in_use_ = false;
   RepeatingTimer probe_timer_;
 };
 

@@ -60,13 +60,13 @@ void LauncherBase::wait_until(Time time) {
   run_until(io_, time - clock_.get_time(), [this] { return should_abort(); });
 }
 
-/// Adopts the time of the first host that answers, because wall clocks can differ by more than a
-/// grant map's lead. Throws `InputError` if another host's time is adopted and is below `min_time`.
+/// Adopts the time of `select_clock_source`, because wall clocks can differ by more than a grant
+/// map's lead. Throws `InputError` if another host's time is adopted and is below `min_time`.
 void LauncherBase::align_clock(Time min_time) {
   wait_until(clock_.get_time() + clock_sampling_duration);
-  std::size_t index = 0;
-  while (!host_channel_->get_clock_estimate(index)) ++index;  // This host always has an estimate.
-  if (index > 0) print_line("warning: the first host did not answer; using the next host's clock");
+  const std::size_t index = select_clock_source(host_channel_->list_clock_estimates());
+  if (!host_channel_->get_clock_estimate(0))
+    print_line("warning: the first host did not answer; using another host's clock");
   const std::optional<ClockEstimate> estimate = host_channel_->get_clock_estimate(index);
   if (!estimate) return;
   if (index != setup_.host->host_index && clock_.get_time() + estimate->offset < min_time) {
@@ -114,6 +114,7 @@ void LauncherBase::wait_for_start_time() {
 }
 
 void LauncherBase::open_control(const StateDirectory* state) {
+  if (state && host_channel_) host_channel_->mark_clock_in_use();
   control_ = std::make_shared<ClusterControl>(io_, clock_, supervisor_, observer_, executor_);
   control_->publish_deployment(deployment_);
   // The cluster can have served for any time after the backup of a restored directory.
