@@ -301,14 +301,17 @@ void add_down_command(CLI::App& app) {
     const bool was_running = runtime::find_pending_start(options->state_directory) ||
                              runtime::is_launcher_running(options->state_directory);
     wait_for_pending_start(options->make_client(), SIGTERM);
+    nlohmann::ordered_json result = {{"was_running", was_running}};
     if (runtime::is_launcher_running(options->state_directory)) {
-      options->make_client().stop_cluster();
+      for (const std::string& loss : options->make_client().stop_cluster()) {
+        fmt::print(stderr, "warning: {}\n", loss);
+        result["lost_service_records"].push_back(loss);
+      }
     } else if (!was_running && !history::is_state_directory(options->state_directory)) {
       throw InputError(
           fmt::format("--state {}: not a state directory", options->state_directory.string()));
     }
-    options->print_result({{"was_running", was_running}},
-                          was_running ? "stopped\n" : "already stopped\n");
+    options->print_result(result, was_running ? "stopped\n" : "already stopped\n");
   });
 }
 

@@ -255,12 +255,20 @@ std::string ClusterClient::rotate_token(bool is_read_only, Duration grace_period
                        {"grace_s", to_seconds(grace_period)}});
 }
 
-void ClusterClient::stop_cluster() const {
-  send_request({{"command", "stop"}});
-  wait_for([this]() -> std::optional<std::string> {
-    if (runtime::is_launcher_running(directory_)) return "the nodes are stopping";
-    return std::nullopt;
+std::vector<std::string> ClusterClient::stop_cluster() const {
+  std::optional<json> losses;
+  wait_for([&]() -> std::optional<std::string> {
+    if (!runtime::is_launcher_running(directory_)) return std::nullopt;
+    try {
+      if (!losses) losses = send_operator_request(directory_, {{"command", "stop"}}, timeout_);
+    } catch (const std::runtime_error& error) {
+      return fmt::format("the nodes have not stopped: {}", error.what());
+    }
+    return "the nodes are stopping";
   });
+  if (!losses) return {"the launcher has ended without confirming its last service records"};
+  // The launcher of an earlier release reports nothing.
+  return losses->is_null() ? std::vector<std::string>() : losses->get<std::vector<std::string>>();
 }
 
 void ClusterClient::wait_for(

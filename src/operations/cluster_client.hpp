@@ -115,7 +115,8 @@ class ClusterClient {
   /// Returns the path of the token's file.
   std::string rotate_token(bool is_read_only, Duration grace_period) const;
   /// Returns once the launcher has exited.
-  void stop_cluster() const;
+  /// Describes the service records that the launcher could not save.
+  std::vector<std::string> stop_cluster() const;
 
   /// Calls `find_blocker` until it returns nothing, and prints its result every few seconds. At
   /// the timeout, throws `std::runtime_error` with the last result.

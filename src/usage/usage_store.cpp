@@ -89,7 +89,8 @@ void UsageStore::add_records(std::uint64_t origin, Records records) {
   database_.run_transaction(true, [&] {
     std::uint64_t sequence = get_version(origin);
     for (wire::UsageRecord& record : records) {
-      record.set_sequence(++sequence);
+      sequence = std::max(sequence + 1, record.sequence());
+      record.set_sequence(sequence);
       store_record(origin, record);
     }
     set_version(origin, sequence);

@@ -21,7 +21,6 @@ using Protocol = asio::local::stream_protocol;
 
 constexpr int protocol_version = 1;
 constexpr std::size_t max_request_bytes = 256 << 20;
-constexpr Duration response_timeout = 180s;
 
 struct Connection {
   Protocol::socket socket;
@@ -81,7 +80,7 @@ void write_response(const std::shared_ptr<Connection>& connection, std::string r
 }
 
 std::string exchange_messages(const std::filesystem::path& state_directory,
-                              const std::string& request) {
+                              const std::string& request, Duration timeout) {
   asio::io_context io;
   Protocol::socket socket(io);
   socket.connect(SocketAddress(state_directory).get_endpoint());
@@ -92,7 +91,7 @@ std::string exchange_messages(const std::filesystem::path& state_directory,
   });
   asio::async_read(socket, asio::dynamic_buffer(response),
                    [&](std::error_code error, std::size_t) { result = error; });
-  io.run_for(response_timeout);
+  io.run_for(timeout);
   if (result != asio::error::eof || response.empty()) throw std::system_error(result);
   return response;
 }
@@ -154,11 +153,12 @@ void OperatorSocket::answer_requests(const Handler& handler) {
   }
 }
 
-json send_operator_request(const std::filesystem::path& state_directory, json request) {
+json send_operator_request(const std::filesystem::path& state_directory, json request,
+                           Duration timeout) {
   request["version"] = protocol_version;
   json response;
   try {
-    response = json::parse(exchange_messages(state_directory, encode_message(request)));
+    response = json::parse(exchange_messages(state_directory, encode_message(request), timeout));
   } catch (const std::system_error& error) {
     const std::string name = state_directory;
     if (!is_launcher_running(state_directory)) {

@@ -34,7 +34,7 @@ class OperatorSocket {
 
 /// Returns the launcher's result. Throws InputError if no launcher runs or it rejects `request`.
 nlohmann::json send_operator_request(const std::filesystem::path& state_directory,
-                                     nlohmann::json request);
+                                     nlohmann::json request, Duration timeout = 180s);
 
 /// Sends `request` to another machine's launcher, with the arguments of `call_host`. `respond` gets
 /// its result or its exception, or a `std::runtime_error` if it does not answer.

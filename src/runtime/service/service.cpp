@@ -57,7 +57,9 @@ void Service::run_cluster() {
   start_nodes();
   reporter_.start_reports();
   peers_.start_exchanges();
-  const auto should_stop = [this] { return interrupt_.is_interrupted() || is_stop_requested_; };
+  const auto should_stop = [this] {
+    return interrupt_.is_interrupted() || !stop_responders_.empty();
+  };
   const BackgroundPrinting printing;
   is_serving_ = true;
   while (!should_stop() && !deployer_.has_diverged()) {
@@ -68,7 +70,7 @@ void Service::run_cluster() {
     if (clock_.get_time() >= next_tick_) handle_tick();
     if (history_.is_rotation_due()) history_.rotate_history();
   }
-  run_disk_task([this] { usage_->store_final_records(); });
+  run_disk_task([this] { usage_->collect_final_records(); });
   is_serving_ = false;
   stop_nodes();
   if (!should_stop()) throw DivergedCacheError(reporter_.get_client().get_parts());
@@ -195,6 +197,10 @@ void Service::stop_nodes() {
   }
   RunSummary summary = history_.summarize_segment();
   supervisor_.stop_nodes();
+  const std::vector<std::string> record_losses = usage_->store_final_records();
+  for (const std::string& loss : record_losses) progress_.print_timed_line("warning: " + loss);
+  for (const Responder& respond : stop_responders_) respond([&] { return Json(record_losses); });
+  io_.poll();
   for (const std::string& failure : supervisor_.get_failures())
     progress_.print_timed_line(summary.invalid_reasons.emplace_back(failure));
   environment_.run_step("store the scenario", [this] { deployer_.get_writer().flush_files(); });

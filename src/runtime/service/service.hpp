@@ -103,7 +103,7 @@ class Service : private LauncherBase {
   OperatorSocket socket_;
   HostRouter router_{io_, deployment_, setup_, socket_, directory_.get_root()};
   SnapshotServer snapshots_{io_, deployment_, directory_.get_root()};
-  bool is_stop_requested_ = false;
+  std::vector<Responder> stop_responders_;  ///< Each learns of lost service records.
   AnswerGatherer gatherer_{io_, supervisor_, observer_};
   AnswerGatherer request_gatherer_{io_, supervisor_, observer_};  ///< Its handlers use no disk.
   std::deque<std::function<void()>> disk_requests_;  ///< Only the main loop dispatches these.

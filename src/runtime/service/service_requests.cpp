@@ -37,18 +37,10 @@ Json describe_membership(const Network& network, NodeAddress node, Time now) {
 void Service::accept_request(const Json& request, const Responder& respond) {
   if (router_.try_route_request(request, respond)) return;
   if (snapshots_.try_handle_request(request, respond)) return;
-  static const std::set<std::string> diskless_commands = {"delete_replaced_disks",
-                                                          "describe",
-                                                          "drain",
-                                                          "end_drains",
-                                                          "heal",
-                                                          "list_faults",
-                                                          "resolve_fault",
-                                                          "resolve_heal",
-                                                          "inject_fault",
-                                                          "recover",
-                                                          "retire",
-                                                          "stop"};
+  static const std::set<std::string> diskless_commands = {
+      "delete_replaced_disks", "describe",     "drain",        "end_drains", "heal",  "list_faults",
+      "resolve_fault",         "resolve_heal", "inject_fault", "recover",    "retire"};
+  if (request.at("command") == "stop") return stop_responders_.push_back(respond);
   if (diskless_commands.contains(request.at("command").get<std::string>()))
     return dispatch_request(request, respond);
   if (changes_.handle_request(request, respond) || peers_.handle_request(request, respond)) return;
@@ -97,15 +89,11 @@ Json Service::handle_request(const Json& request) {
       {"read_removed_log", &Service::read_removed_log},
       {first_contact_command, &Service::answer_first_contact}};
   const std::string command = request.at("command");
-  Json result;
-  if (command == "stop") {
-    is_stop_requested_ = true;
-  } else if (const auto handler = handlers.find(command); handler != handlers.end()) {
-    result = std::invoke(handler->second, this, request);
-    executor_.execute_steps(clock_.get_time());
-  } else {
+  const auto handler = handlers.find(command);
+  if (handler == handlers.end())
     throw InputError(fmt::format("the launcher has no command \"{}\"", command));
-  }
+  Json result = std::invoke(handler->second, this, request);
+  executor_.execute_steps(clock_.get_time());
   return result;
 }
 
@@ -126,6 +114,10 @@ void Service::query_cluster(const Json& request, const Responder& respond) {
 void Service::add_launcher_state(NodeAddress node, wire::NodeAnswer& answer) const {
   for (const std::string& action : schedule_.list_actions(node)) answer.add_fault_actions(action);
   if (restart_intent_.contains(node)) answer.add_fault_actions(restart_intent_action);
+  // This machine's nodes confirm each other's time.
+  if (!answer.metrics().empty() && host_channel_ &&
+      is_clock_outvoted(host_channel_->list_clock_estimates()))
+    (*answer.mutable_metrics())["clock_unconfirmed"] = 1;
   answer.set_is_resuming(node.role == Role::terminal_host && !history_.is_serving());
 }
 

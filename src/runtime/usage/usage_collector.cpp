@@ -34,16 +34,22 @@ std::vector<NodeAddress> UsageCollector::list_hosts() const {
   return nodes;
 }
 
-void UsageCollector::collect_records(bool is_final) {
-  std::vector<NodeAddress> nodes = list_hosts();
-  for (const NodeAddress node : nodes) hosts_.try_emplace(node, Host{.stop_time = stop_time_});
+std::vector<NodeAddress> UsageCollector::collect_records(bool is_final,
+                                                         const RecordHandler& handle_records) {
+  Round round{list_hosts()};
+  for (const NodeAddress node : round.unfinished_nodes)
+    hosts_.try_emplace(node, Host{.stop_time = stop_time_});
   stop_time_.reset();
+  const Duration timeout = is_final ? final_query_timeout : query_timeout;
   // Each final query settles all terminals again.
-  while (!nodes.empty()) nodes = collect_batches(nodes, std::exchange(is_final, false));
+  while (!round.unfinished_nodes.empty())
+    collect_batches(std::exchange(is_final, false), timeout, handle_records, round);
+  return round.silent_nodes;
 }
 
-std::vector<NodeAddress> UsageCollector::collect_batches(const std::vector<NodeAddress>& nodes,
-                                                         bool is_final) {
+void UsageCollector::collect_batches(bool is_final, Duration timeout,
+                                     const RecordHandler& handle_records, Round& round) {
+  const std::vector<NodeAddress> nodes = std::exchange(round.unfinished_nodes, {});
   using Answer = std::optional<wire::NodeAnswer>;
   std::vector<std::future<Answer>> answers;
   for (const NodeAddress node : nodes) {
@@ -54,16 +60,16 @@ std::vector<NodeAddress> UsageCollector::collect_batches(const std::vector<NodeA
     query.mutable_host()->set_read_usage(usage_query.SerializeAsString());
     const auto promise = std::make_shared<std::promise<Answer>>();
     answers.push_back(promise->get_future());
-    control_->start_query(node, std::move(query), query_timeout,
+    control_->start_query(node, std::move(query), timeout,
                           [promise](Answer answer) { promise->set_value(std::move(answer)); });
   }
   usage::Records records;
   std::map<NodeAddress, Host> answered_hosts;
-  std::vector<NodeAddress> unfinished_nodes;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     Host& host = hosts_.at(nodes[index]);
     const Answer answer = answers[index].get();
     if (!answer && !host.stop_time) host.stop_time = control_->get_time();
+    if (answer && answer->ByteSizeLong() == 0) round.silent_nodes.push_back(nodes[index]);
     wire::UsageBatch batch;
     if (!answer || !batch.ParseFromString(answer->host().usage()) || batch.number() == 0) continue;
     if (host.stop_time && batch.has_customers() &&
@@ -73,15 +79,10 @@ std::vector<NodeAddress> UsageCollector::collect_batches(const std::vector<NodeA
     // A host with an empty disk learns of its customers later.
     answered_hosts[nodes[index]] = {batch.number(),
                                     batch.has_customers() ? std::nullopt : host.stop_time};
-    if (batch.has_more_records()) unfinished_nodes.push_back(nodes[index]);
+    if (batch.has_more_records()) round.unfinished_nodes.push_back(nodes[index]);
   }
-  if (!records.empty()) {
-    store_.use_store([&](usage::UsageStore& store) {
-      store.add_records(store_.get_origin(), std::move(records));
-    });
-  }
+  if (!records.empty()) handle_records(std::move(records));
   for (const auto& [node, host] : answered_hosts) hosts_[node] = host;
-  return unfinished_nodes;
 }
 
 }  // namespace skylease::runtime

@@ -3,21 +3,26 @@
 #include <optional>
 
 #include "runtime/launcher/cluster_control.hpp"
-#include "runtime/usage/store_handle.hpp"
+#include "usage/usage_store.hpp"
 
 namespace skylease::runtime {
 
-/// Moves the service records of this machine's terminal hosts into its store, and adds when they
-/// did not run. Its calls block, so the launcher's thread must not make them.
+/// Takes the service records of this machine's terminal hosts, and adds when they did not run. Its
+/// calls block, so the launcher's thread must not make them.
 class UsageCollector {
  public:
-  /// `stop_time` is when an earlier launcher last ran the nodes, if that is known.
-  UsageCollector(std::shared_ptr<ClusterControl> control, std::filesystem::path store_path,
-                 std::optional<Time> stop_time)
-      : control_(std::move(control)), store_(std::move(store_path)), stop_time_(stop_time) {}
+  /// If it throws, the hosts repeat those records.
+  using RecordHandler = std::function<void(usage::Records)>;
 
-  /// Throws DatabaseError, after which the hosts repeat their records. See `UsageQuery.is_final`.
-  void collect_records(bool is_final);
+  /// `stop_time` is when an earlier launcher last ran the nodes, if that is known.
+  UsageCollector(std::shared_ptr<ClusterControl> control, std::optional<Time> stop_time)
+      : control_(std::move(control)), stop_time_(stop_time) {}
+
+  /// Passes all available records to `handle_records`. Returns the running hosts that did not
+  /// answer. See `UsageQuery.is_final`.
+  std::vector<NodeAddress> collect_records(bool is_final, const RecordHandler& handle_records);
+
+  static constexpr Duration final_query_timeout = 5s;
 
  private:
   struct Host {
@@ -25,12 +30,17 @@ class UsageCollector {
     std::optional<Time> stop_time;  ///< Set from when it is found stopped until it answers.
   };
 
+  struct Round {
+    std::vector<NodeAddress> unfinished_nodes;  ///< These have more records.
+    std::vector<NodeAddress> silent_nodes;
+  };
+
   std::vector<NodeAddress> list_hosts() const;
-  /// Returns the hosts that have more records.
-  std::vector<NodeAddress> collect_batches(const std::vector<NodeAddress>& nodes, bool is_final);
+  /// Takes one batch from each of `round.unfinished_nodes`.
+  void collect_batches(bool is_final, Duration timeout, const RecordHandler& handle_records,
+                       Round& round);
 
   std::shared_ptr<ClusterControl> control_;
-  StoreHandle store_;
   std::optional<Time> stop_time_;
   std::map<NodeAddress, Host> hosts_;
 };

@@ -11,10 +11,11 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr Duration call_timeout = 5s;
 constexpr Duration stop_poll_interval = 100ms;
 /// A machine that catches up with one peer must still serve the others.
 constexpr int max_round_count = 100;
+/// About the size of a message of an exchange.
+constexpr std::size_t max_forwarded_record_count = 512;
 
 Json encode_message(const wire::UsageExchange& message) {
   return encode_snapshot_chunk(message.SerializeAsString());
@@ -41,7 +42,7 @@ std::optional<wire::UsageExchange> call_peer(Endpoint peer, const std::vector<Ke
   asio::io_context io;
   call_launcher(io, peer, run_keys,
                 {{"command", usage_exchange_command}, {"message", encode_message(message)}},
-                call_timeout, [&](const std::function<Json()>& get_result) {
+                usage_call_timeout, [&](const std::function<Json()>& get_result) {
                   io.stop();
                   try {
                     answer = decode_message(get_result());
@@ -56,15 +57,54 @@ std::optional<wire::UsageExchange> call_peer(Endpoint peer, const std::vector<Ke
 }  // namespace
 
 bool exchange_usage(StoreHandle& store, Endpoint peer, const std::vector<Key>& run_keys,
-                    const std::function<bool()>& should_stop) {
+                    const UsageCallMonitor& monitor) {
   wire::UsageExchange message;
   if (store.has_file())
     store.use_store([&](usage::UsageStore& opened) { message = opened.start_exchange(); });
   for (int round = 0; round < max_round_count; ++round) {
-    const auto answer = call_peer(peer, run_keys, message, should_stop);
+    const auto answer = call_peer(peer, run_keys, message, monitor.should_stop);
     if (!answer) return false;
     message = answer_message(store, *answer);
     if (message.changes().empty() && answer->changes().empty()) break;
+    monitor.report_progress();
+  }
+  return true;
+}
+
+bool UsageForwarder::send_records(std::span<const wire::UsageRecord> records,
+                                  const std::vector<Key>& run_keys,
+                                  const UsageCallMonitor& monitor) {
+  wire::UsageExchange message;
+  // With these versions, the answer has few records.
+  *message.mutable_versions() = last_answer_.versions();
+  wire::UsageChanges& changes = *message.add_changes();
+  changes.set_origin(origin_);
+  changes.set_last_sequence(records.back().sequence());
+  changes.set_after_sequence(
+      std::exchange((*message.mutable_versions())[origin_], changes.last_sequence()));
+  changes.mutable_records()->Add(records.begin(), records.end());
+  const auto answer = call_peer(peer_.value(), run_keys, message, monitor.should_stop);
+  monitor.report_progress();
+  last_answer_ = answer.value_or(wire::UsageExchange());
+  return (*last_answer_.mutable_versions())[origin_] == changes.last_sequence();
+}
+
+bool UsageForwarder::forward_records(const usage::Records& records, const UsagePeers& peers,
+                                     const UsageCallMonitor& monitor) {
+  auto next_peer = peers.endpoints.begin();
+  for (std::span unsent(records); !unsent.empty();) {
+    if (!peer_) {
+      if (next_peer == peers.endpoints.end() || monitor.should_stop()) return false;
+      peer_ = *next_peer++;
+      origin_ = generate_seed();
+      last_answer_.Clear();
+    }
+    const std::size_t count = std::min(unsent.size(), max_forwarded_record_count);
+    if (send_records(unsent.first(count), peers.run_keys, monitor)) {
+      unsent = unsent.subspan(count);
+    } else {
+      peer_.reset();
+    }
   }
   return true;
 }

@@ -17,10 +17,36 @@ struct UsagePeers {
   std::vector<Key> run_keys;
 };
 
-/// Exchanges records with `peer` until both have the same, or `should_stop`. Returns false if the
-/// peer fails, as does one of an earlier release. Blocks, and throws DatabaseError.
+inline constexpr Duration usage_call_timeout = 5s;
+
+/// Lets another thread end or watch a sequence of calls to peers.
+struct UsageCallMonitor {
+  std::function<bool()> should_stop;
+  std::function<void()> report_progress;
+};
+
+/// Exchanges records with `peer` until both have the same, or for a limited time. Returns
+/// false if the peer fails, as does one of an earlier release. Blocks, and throws DatabaseError.
 bool exchange_usage(StoreHandle& store, Endpoint peer, const std::vector<Key>& run_keys,
-                    const std::function<bool()>& should_stop);
+                    const UsageCallMonitor& monitor);
+
+/// Writes records to the store of another machine, from which they spread to all. It needs no disk.
+class UsageForwarder {
+ public:
+  /// Returns whether a peer has stored `records`, whose sequence numbers rise from call to call.
+  bool forward_records(const usage::Records& records, const UsagePeers& peers,
+                       const UsageCallMonitor& monitor);
+
+ private:
+  bool send_records(std::span<const wire::UsageRecord> records, const std::vector<Key>& run_keys,
+                    const UsageCallMonitor& monitor);
+
+  /// Each change of `peer_` draws another `origin_`, because only the previous peer is sure to have
+  /// all records of the previous origin.
+  std::optional<Endpoint> peer_;
+  std::uint64_t origin_ = 0;
+  wire::UsageExchange last_answer_;
+};
 
 /// The peer's side. Blocks, and throws DatabaseError or InputError.
 nlohmann::json answer_usage_exchange(const std::filesystem::path& store_path,

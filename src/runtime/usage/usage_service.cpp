@@ -6,6 +6,7 @@
 #include <random>
 #include <thread>
 
+#include "deployment/nodes.hpp"
 #include "runtime/launcher/progress_printer.hpp"
 #include "runtime/usage/usage_collector.hpp"
 
@@ -13,14 +14,46 @@ namespace skylease::runtime {
 namespace {
 
 constexpr Duration step_interval = 1s;
-constexpr Duration final_timeout = 4s;
+/// A stop gives up on the final records after this long without progress, as on a disk that hangs.
+constexpr Duration stall_timeout =
+    std::max(usage_call_timeout, UsageCollector::final_query_timeout) + step_interval;
 constexpr Duration exit_timeout = 500ms;
+constexpr std::size_t max_transaction_record_count = 4096;
+
+/// Prints an error once, until another result follows.
+class WarningPrinter {
+ public:
+  void report_error(const std::string& error) {
+    if (!error.empty() && error != last_error_)
+      print_line(fmt::format("warning: cannot store service records: {}", error));
+    last_error_ = error;
+  }
+
+ private:
+  std::string last_error_;
+};
 
 }  // namespace
 
 struct UsageService::State {
   /// Each phase follows the one before.
-  enum class Phase : std::uint8_t { running, collecting, replicating, stopped };
+  enum class Phase : std::uint8_t { running, collecting, storing, replicating, stopped };
+
+  /// The collecting thread's destinations.
+  struct Writer {
+    StoreHandle store;
+    UsageForwarder forwarder;
+    std::uint64_t last_sequence = 0;
+    WarningPrinter warnings;
+  };
+
+  /// Changes the members below `mutex`, which counts as progress.
+  void update_state(const std::function<void()>& update = [] {}) {
+    const std::lock_guard lock(mutex);
+    update();
+    ++progress_count;
+    changed.notify_all();
+  }
 
   Phase get_phase() {
     const std::lock_guard lock(mutex);
@@ -28,63 +61,153 @@ struct UsageService::State {
   }
 
   void advance_phase(Phase next_phase) {
-    const std::lock_guard lock(mutex);
-    phase = std::max(phase, next_phase);
-    changed.notify_all();
+    update_state([&] { phase = std::max(phase, next_phase); });
   }
 
-  bool wait_for_phase(Phase expected_phase, Duration timeout) {
+  /// Stops the service after `stall_timeout` without progress.
+  void wait_for_phase(Phase expected_phase) {
     std::unique_lock lock(mutex);
-    return changed.wait_for(lock, timeout, [&] { return phase >= expected_phase; });
+    while (phase < expected_phase) {
+      if (!changed.wait_for(lock, stall_timeout,
+                            [this, count = progress_count] { return progress_count != count; }))
+        phase = Phase::stopped;
+    }
   }
 
-  /// Calls `step(is_final)` regularly, and a last time in `final_phase`, which that call ends.
-  void run_steps(Phase final_phase, const std::function<void(bool)>& step) {
-    std::string last_error;
-    for (Phase current = get_phase(); current <= final_phase; current = get_phase()) {
-      std::string error;
-      try {
-        step(current == final_phase);
-      } catch (const UnavailableError&) {
-        // The launcher has stopped.
-      } catch (const std::exception& exception) {
-        error = exception.what();
-      }
-      if (!error.empty() && error != last_error && get_phase() != Phase::stopped)
-        print_line(fmt::format("warning: cannot store service records: {}", error));
-      last_error = error;
-      if (current == final_phase) advance_phase(to_id<Phase>(to_index(final_phase) + 1));
-      wait_for_phase(final_phase, step_interval);
-    }
+  /// Calls `step` regularly until `end_phase`.
+  void run_steps(Phase end_phase, const std::function<void()>& step) {
+    WarningPrinter warnings;
+    std::unique_lock lock(mutex, std::defer_lock);
+    do {
+      if (lock) lock.unlock();
+      const std::string error = find_error(step);
+      if (get_phase() != Phase::stopped) warnings.report_error(error);
+      lock.lock();
+    } while (!changed.wait_for(lock, step_interval, [&] { return phase >= end_phase; }));
+  }
+
+  /// Returns an empty string if `step` succeeds.
+  static std::string find_error(const std::function<void()>& step) try {
+    step();
+    return {};
+  } catch (const UnavailableError&) {
+    return {};  // The launcher has stopped.
+  } catch (const std::exception& exception) {
+    return exception.what();
   }
 
   /// Random peers spread a record to all of N machines in about log N steps.
-  void replicate_records(StoreHandle& store, bool is_final) {
-    if (!list_peers || (is_final && !store.has_file())) return;
+  UsagePeers draw_peers() {
     UsagePeers peers;
+    if (!list_peers) return peers;
+    if (get_phase() >= Phase::storing) {
+      const std::lock_guard lock(mutex);
+      return final_peers;
+    }
     control->run_task([&] { peers = list_peers(); });
     std::ranges::shuffle(peers.endpoints, std::minstd_rand(generate_seed()));
-    const auto should_stop = [&] {
-      return get_phase() >= (is_final ? Phase::stopped : Phase::collecting);
-    };
+    return peers;
+  }
+
+  UsageCallMonitor make_monitor(Phase end_phase) {
+    return {[this, end_phase] { return get_phase() >= end_phase; },
+            [this, end_phase] {
+              if (end_phase == Phase::stopped) update_state();
+            }};
+  }
+
+  /// Throws DatabaseError if neither this machine nor another has stored `records`.
+  void save_records(Writer& writer, usage::Records records) {
+    // Of two versions of a record, the later must win, whichever way each has taken.
+    for (wire::UsageRecord& record : records) record.set_sequence(++writer.last_sequence);
+    try {
+      writer.store.use_store(
+          [&](usage::UsageStore& store) { store.add_records(writer.store.get_origin(), records); });
+      writer.warnings.report_error({});
+    } catch (const usage::DatabaseError& error) {
+      if (!writer.forwarder.forward_records(records, draw_peers(), make_monitor(Phase::stopped)))
+        throw;
+      writer.warnings.report_error(fmt::format("{}; another machine stores them", error.what()));
+    }
+    update_state();
+  }
+
+  /// Keeps the records in memory, so that the hosts serve only briefly after their last ones.
+  usage::Records collect_final_records(UsageCollector& collector) {
+    usage::Records records;
+    const std::vector<NodeAddress> silent_nodes =
+        collector.collect_records(/*is_final=*/true, [&](usage::Records batch) {
+          std::ranges::move(batch, std::back_inserter(records));
+          update_state();
+        });
+    const UsagePeers peers = draw_peers();
+    update_state([&] {
+      for (const NodeAddress node : silent_nodes) {
+        losses.push_back(
+            fmt::format("{} did not answer, so its last service records can be lost",
+                        get_node_name(control->get_snapshot()->deployment.network, node)));
+      }
+      final_peers = peers;
+      unsaved_count = records.size();
+    });
+    return records;
+  }
+
+  void run_collector(const std::filesystem::path& path, std::optional<Time> stop_time) {
+    UsageCollector collector(control, stop_time);
+    Writer writer{StoreHandle(path)};
+    const auto save = std::bind_front(&State::save_records, this, std::ref(writer));
+    run_steps(Phase::collecting, [&] { collector.collect_records(/*is_final=*/false, save); });
+    const std::string error = find_error([&] {
+      if (get_phase() == Phase::stopped) return;
+      const usage::Records records = collect_final_records(collector);
+      advance_phase(Phase::storing);
+      for (std::span unsaved(records); !unsaved.empty() && get_phase() != Phase::stopped;) {
+        const auto part = unsaved.first(std::min(unsaved.size(), max_transaction_record_count));
+        save(usage::Records(part.begin(), part.end()));
+        unsaved = unsaved.subspan(part.size());
+        update_state([&] { unsaved_count = unsaved.size(); });
+      }
+    });
+    update_state([&] { save_error = error; });
+  }
+
+  void replicate_records(StoreHandle& store, Phase end_phase) {
+    const UsagePeers peers = draw_peers();
     for (const Endpoint peer : peers.endpoints) {
-      if (should_stop() || exchange_usage(store, peer, peers.run_keys, should_stop)) return;
+      if (get_phase() >= end_phase ||
+          exchange_usage(store, peer, peers.run_keys, make_monitor(end_phase)))
+        return;
     }
   }
 
-  void delete_expired_records(StoreHandle& store) const {
-    if (!store.has_file()) return;
-    store.use_store([&](usage::UsageStore& opened) {
-      opened.delete_expired_records(get_epoch(control->get_time() - usage::retention));
+  void run_replicator(const std::filesystem::path& path) {
+    StoreHandle store(path);
+    run_steps(Phase::replicating, [&] {
+      if (get_phase() != Phase::running) return;
+      replicate_records(store, Phase::collecting);
+      if (!store.has_file()) return;
+      store.use_store([&](usage::UsageStore& opened) {
+        opened.delete_expired_records(get_epoch(control->get_time() - usage::retention));
+      });
+    });
+    // What this exchange omits is on the disk, and spreads after the next start.
+    find_error([&] {
+      if (store.has_file()) replicate_records(store, Phase::stopped);
     });
   }
 
   std::shared_ptr<ClusterControl> control;
   std::function<UsagePeers()> list_peers;
+  std::vector<std::future<void>> thread_exits;
   std::mutex mutex;
   std::condition_variable changed;
   Phase phase = Phase::running;
-  std::vector<std::future<void>> thread_exits;
+  std::uint64_t progress_count = 0;
+  UsagePeers final_peers;
+  std::optional<std::size_t> unsaved_count;  ///< Of the final records, once they are collected.
+  std::string save_error;
+  std::vector<std::string> losses;
 };
 
 UsageService::UsageService(std::shared_ptr<ClusterControl> control,
@@ -103,16 +226,13 @@ UsageService::UsageService(std::shared_ptr<ClusterControl> control,
     }).detach();
   };
   start_thread([=](State& state) {
-    UsageCollector collector(state.control, path, stop_time);
-    state.run_steps(State::Phase::collecting,
-                    [&](bool is_final) { collector.collect_records(is_final); });
+    state.run_collector(path, stop_time);
+    // Of two connections that close at once, neither checkpoints the store's log.
+    state.advance_phase(State::Phase::replicating);
   });
   start_thread([=](State& state) {
-    StoreHandle store(path);
-    state.run_steps(State::Phase::replicating, [&](bool is_final) {
-      state.replicate_records(store, is_final);
-      if (!is_final) state.delete_expired_records(store);
-    });
+    state.run_replicator(path);
+    state.advance_phase(State::Phase::stopped);
   });
 }
 
@@ -122,10 +242,23 @@ UsageService::~UsageService() {
   for (const std::future<void>& exit : state_->thread_exits) exit.wait_until(deadline);
 }
 
-void UsageService::store_final_records() {
+void UsageService::collect_final_records() {
   state_->advance_phase(State::Phase::collecting);
-  state_->wait_for_phase(State::Phase::stopped, final_timeout);
-  state_->advance_phase(State::Phase::stopped);
+  state_->wait_for_phase(State::Phase::storing);
+}
+
+std::vector<std::string> UsageService::store_final_records() {
+  state_->wait_for_phase(State::Phase::stopped);
+  const std::lock_guard lock(state_->mutex);
+  std::vector<std::string> losses = state_->losses;
+  if (state_->unsaved_count == 0U) return losses;
+  losses.push_back(fmt::format(
+      "the last {}service records are lost: {}",
+      state_->unsaved_count ? fmt::format("{} ", *state_->unsaved_count) : "",
+      state_->save_error.empty()
+          ? fmt::format("the disk has not responded for {} s", to_seconds(stall_timeout))
+          : state_->save_error));
+  return losses;
 }
 
 }  // namespace skylease::runtime

@@ -18,9 +18,12 @@ class UsageService {
   /// Requires that `control` is closed.
   ~UsageService();
 
-  /// Stores the records up to now and gives them to another machine, for at most some seconds.
-  /// Blocks, while the launcher's thread must run the tasks of `control`.
-  void store_final_records();
+  // These block for as long as the work makes progress.
+  /// Takes the records up to now from the terminal hosts, which can then stop. The launcher's
+  /// thread must run the tasks of `control` meanwhile.
+  void collect_final_records();
+  /// Stores those records and gives them to another machine. Describes the ones that are lost.
+  std::vector<std::string> store_final_records();
 
  private:
   struct State;
