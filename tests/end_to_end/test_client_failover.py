@@ -13,6 +13,7 @@ STATE = {"time_s": 0, "user": 7, "population": "customers", "admission": "inacti
          "min_rate_bps": 0, "demand_bps": 0, "lat_deg": 0, "lon_deg": 0, "links": []}
 POSITION = {"lat_deg": 0, "lon_deg": 0}
 DISCONNECT = None
+FREEZE = object()
 STOPPED_SERVER = []
 REFUSAL = {"reason": "no_capacity", "bottleneck": None, "time_s": 9, **POSITION}
 
@@ -37,14 +38,19 @@ def start_client():
 
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self):
-                body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                body = json.loads(self.rfile.read(int(self.headers["Content-Length"] or 0)) or "0")
                 requests.append((index, self.headers["Idempotency-Key"], body))
                 response = responses.pop(0) if len(responses) > 1 else responses[0]
                 if response is DISCONNECT:
                     return
+                if response is FREEZE:
+                    self.rfile.read()
+                    return
                 self.send_response(response.get("error", {}).get("status", 200))
                 self.end_headers()
                 self.wfile.write(json.dumps(response).encode())
+
+            do_GET = do_PUT = do_POST
 
         server = stack.enter_context(HTTPServer(("127.0.0.1", 0), Handler))
         threading.Thread(target=server.serve_forever).start()
@@ -116,3 +122,50 @@ def test_booking_whose_refusal_was_lost_still_raises_booking_refused(start_clien
     assert error.value.verdict.time_s == REFUSAL["time_s"]
     _, keys, _ = zip(*requests)
     assert keys[0] == keys[1] != keys[2]
+
+
+def make_page(*states, is_stale=False):
+    return {"terminals": list(states), "next_user": None, "is_stale": is_stale}
+
+
+@pytest.mark.parametrize("read_user", [
+    lambda client: client.find_terminal("Tanker").user,
+    lambda client: next(client.list_terminals("tankers")).user,
+])
+def test_stale_listing_is_repeated_on_each_server_until_one_is_current(start_client, read_user):
+    stale_page = make_page({**STATE, "user": 1}, is_stale=True)
+    client, _ = start_client([stale_page], STOPPED_SERVER, [stale_page, make_page(STATE)])
+    assert read_user(client) == STATE["user"]
+
+
+def test_listing_that_stays_stale_raises_unless_that_is_allowed(start_client):
+    client, _ = start_client([make_page(is_stale=True)], timeout_s=1)
+    for read in (lambda: client.find_terminal("Tanker"), lambda: list(client.list_terminals()),
+                 lambda: client.wait_for_answers(timeout_s=0.3)):
+        with pytest.raises(TimeoutError):
+            read()
+    assert list(client.list_terminals(allow_stale=True)) == []
+
+
+def test_state_is_stale_only_if_no_server_has_a_current_one(start_client):
+    stale_state = {**STATE, "is_stale": True}
+    client, _ = start_client([stale_state], [make_error(503), STATE])
+    assert [client.get_terminal(7).get_state().is_stale for _ in range(2)] == [True, False]
+
+
+def test_stale_state_from_before_a_request_is_not_its_answer(start_client):
+    client, _ = start_client([
+        {**STATE, "admission": "requesting"}, *[{**STATE, "is_stale": True}] * 3,
+        {**STATE, "admission": "refused"}])
+    assert client.get_terminal(7).request_admission(1000, timeout_s=60).admission == "refused"
+
+
+def test_wait_leaves_a_frozen_server(start_client, monkeypatch):
+    client, _ = start_client([FREEZE], [STATE], timeout_s=1)
+
+    def stream_from_frozen_server(path, timeout_s):
+        raise TimeoutError("timed out")
+        yield
+
+    monkeypatch.setattr(client.transport, "stream_events", stream_from_frozen_server)
+    assert client.get_terminal(7).wait_until(lambda state: True, 60).user == STATE["user"]

@@ -1,6 +1,7 @@
 """`wait_for_answers` against scripted listings."""
 
 import itertools
+from urllib.parse import parse_qsl, urlsplit
 
 import pytest
 import skylease
@@ -25,14 +26,15 @@ def make_client(monkeypatch, state, list_requesting_users):
     monkeypatch.setattr("time.sleep", sleeps.append)
     monkeypatch.setattr("time.monotonic", lambda: sum(sleeps))
 
-    def read_page(fleet, admission, first_user, limit=PAGE_SIZE):
+    def read_page(path, timeout_s, limit=PAGE_SIZE):
+        query = dict(parse_qsl(urlsplit(path).query))
         users = [user for user in list_requesting_users(len(sleeps))
-                 if user >= first_user and admission == "requesting"]
+                 if user >= int(query["first_user"]) and query["admission"] == "requesting"]
         return {"terminals": [{**state, "user": user} for user in users[:limit]],
                 "next_user": next(itertools.islice(users, limit, None), None)}
 
     client = skylease.Client("http://127.0.0.1:1", "token")
-    monkeypatch.setattr(client, "_read_page", read_page)
+    monkeypatch.setattr(client.transport, "read_current", read_page)
     return client
 
 

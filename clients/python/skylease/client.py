@@ -21,6 +21,7 @@ from .usage import (
 
 DEFAULT_TIMEOUT_S = 10.0
 POLL_INTERVAL_S = 0.2
+LISTING_PATH = "/v1/terminals"
 FaultAction = Literal[
     "kill", "pause", "cut", "hold", "clock_step", "slow_disk", "full_disk", "rerequest", "drain"
 ]
@@ -79,7 +80,16 @@ class Terminal:
         if min_uplink_bps or max_uplink_bps:
             terms.update(min_uplink_bps=min_uplink_bps, max_uplink_bps=max_uplink_bps)
         self._send_request("PUT", "/admission", terms)
-        return self.wait_until(lambda state: not state.awaits_answer, timeout_s)
+
+        def is_answer(state: TerminalState) -> bool:
+            if state.awaits_answer or not state.is_stale:
+                return not state.awaits_answer
+            # A stale state can be from before the request.
+            has_terms = all(getattr(state, key) == value for key, value in terms.items())
+            has_timed_out = "commit_timeout" in (state.reason, state.change_refusal)
+            return has_timed_out or (has_terms and state.admission in ("admitted", "suspended"))
+
+        return self.wait_until(is_answer, timeout_s)
 
     def release_admission(self) -> TerminalState:
         return self._send_request("DELETE", "/admission")
@@ -127,15 +137,20 @@ class Terminal:
     ) -> TerminalState:
         """Returns the first state that satisfies `predicate`, or raises TimeoutError.
 
-        While no stream is free, it polls, and can then miss a state that lasts only briefly.
-        It opens a new stream after a change of the network or the token.
+        While no stream is free or its states are stale, it polls, and can then miss a state that
+        lasts only briefly. It opens a new stream after a change of the network, token or machine.
         """
         deadline_s = time.monotonic() + timeout_s
         while (remaining_s := deadline_s - time.monotonic()) > 0:
             events = self._transport.stream_events_if_free(f"{self._path}/grants", remaining_s)
             with closing(events):
-                for state in filter(predicate, map(parse_terminal_state, events)):
-                    return state
+                for state in map(parse_terminal_state, events):
+                    if state.is_stale:
+                        break
+                    if predicate(state):
+                        return state
+            if time.monotonic() >= deadline_s:
+                break
             # This raises the error of the stream if its cause persists.
             if predicate(state := self.get_state()):
                 return state
@@ -223,21 +238,29 @@ class Client(BookingClient):
         admission: AdmissionFilter | None = None,
         *,
         search: str | None = None,
+        allow_stale: bool = False,
     ) -> Iterator[TerminalState]:
         """Yields the terminals that the API has created and not deleted, by ascending user.
 
-        `search` is a part of the name or the fleet.
+        `search` is a part of the name or the fleet. Raises TimeoutError if no machine has a
+        current listing. With `allow_stale`, it then yields a cached one, which can lack terminals.
         """
         first_user: int | None = 0
         while first_user is not None:
-            page = self._read_page(
-                fleet=fleet, admission=admission, search=search, first_user=first_user
+            path = add_query(
+                LISTING_PATH, fleet=fleet, admission=admission, search=search, first_user=first_user
+            )
+            page = (
+                self.transport.send_request("GET", path)
+                if allow_stale
+                else self.transport.read_current(path)
             )
             yield from map(parse_terminal_state, page["terminals"])
             first_user = page["next_user"]
 
     def find_terminal(self, name: str) -> Terminal | None:
-        states = self._read_page(name=name)["terminals"]
+        """Raises TimeoutError if no machine knows the current owner of `name`."""
+        states = self.transport.read_current(add_query(LISTING_PATH, name=name))["terminals"]
         return self.get_terminal(states[0]["user"]) if states else None
 
     def wait_for_answers(
@@ -245,10 +268,18 @@ class Client(BookingClient):
     ) -> None:
         """Returns once each earlier request has had an answer, or raises TimeoutError."""
         deadline_s = time.monotonic() + timeout_s
+
+        def list_unanswered_users(admission: str, first_user: int) -> tuple[set[int], int | None]:
+            """Returns those of one page, and the first user of the next."""
+            path = add_query(LISTING_PATH, fleet=fleet, admission=admission, first_user=first_user)
+            page = self.transport.read_current(path, max(deadline_s - time.monotonic(), 0))
+            states = map(parse_terminal_state, page["terminals"])
+            return {state.user for state in states if state.awaits_answer}, page["next_user"]
+
         for admission in "requesting", "changing":
             first_user: int | None = 0
             while first_user is not None:
-                users, first_user = self._list_unanswered_users(fleet, admission, first_user)
+                users, first_user = list_unanswered_users(admission, first_user)
                 # Refused terminals keep repeating their requests, so `users` must only shrink.
                 while users:
                     if time.monotonic() > deadline_s:
@@ -256,7 +287,7 @@ class Client(BookingClient):
                             f"user {min(users)} has no answer after timeout_s = {timeout_s}"
                         )
                     time.sleep(POLL_INTERVAL_S)
-                    listed, next_user = self._list_unanswered_users(fleet, admission, min(users))
+                    listed, next_user = list_unanswered_users(admission, min(users))
                     users = {
                         user
                         for user in users
@@ -303,17 +334,6 @@ class Client(BookingClient):
         return self.transport.read_text(
             make_usage_path(path, first_day, last_day, format="csv", table=table)
         )
-
-    def _list_unanswered_users(
-        self, fleet: str | None, admission: str, first_user: int
-    ) -> tuple[set[int], int | None]:
-        """Returns the users of one page that await an answer, and the first user of the next."""
-        page = self._read_page(fleet=fleet, admission=admission, first_user=first_user)
-        states = map(parse_terminal_state, page["terminals"])
-        return {state.user for state in states if state.awaits_answer}, page["next_user"]
-
-    def _read_page(self, **parameters: str | int | None) -> Json:
-        return self.transport.send_request("GET", add_query("/v1/terminals", **parameters))
 
     def get_terminal(self, user: int) -> Terminal:
         return Terminal(self.transport, user)

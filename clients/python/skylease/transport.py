@@ -222,15 +222,42 @@ class Transport:
         """Makes one attempt."""
         return self._servers[self._server_index].open_response(method, path, body)
 
-    def _read_from_any_server(self, read: Callable[[Server], Result]) -> Result:
-        servers = self._cycle_servers()
-        for _ in self._servers[1:]:
+    def _read_from_any_server(
+        self, read: Callable[[Server], Result], is_stale: Callable[[Result], bool] = lambda _: False
+    ) -> Result:
+        """Returns a stale result only if no server has a current one."""
+        stale_results = []
+        for attempt_count, server in zip(range(1, len(self._servers) + 1), self._cycle_servers()):
             try:
-                return read(next(servers))
+                if not is_stale(result := read(server)):
+                    return result
+                stale_results.append((self._servers.index(server), result))
             except (ApiError, OSError) as error:
-                if not _is_server_failure(error):
+                has_alternative = attempt_count < len(self._servers) or stale_results
+                if not (has_alternative and _is_server_failure(error)):
                     raise
-        return read(next(servers))
+        self._server_index, result = stale_results[0]
+        return result
+
+    def _read_json(self, method: str, path: str, body: Json | None = None) -> Json:
+        def read_json(server: Server) -> Json:
+            with server.open_response(method, path, body) as response:
+                result: Json = json.load(response)
+                return result
+
+        return self._read_from_any_server(read_json, lambda result: bool(result.get("is_stale")))
+
+    def read_current(self, path: str, timeout_s: float | None = None) -> Json:
+        """Repeats a GET until its answer is not stale, or raises TimeoutError after `timeout_s`."""
+        timeout_s = self._timeout_s if timeout_s is None else timeout_s
+        deadline_s = time.monotonic() + timeout_s
+        while (result := self._read_json("GET", path)).get("is_stale"):
+            if time.monotonic() >= deadline_s:
+                raise TimeoutError(
+                    f"{path}: no machine has had a current answer for timeout_s = {timeout_s:.3g}"
+                )
+            time.sleep(RETRY_INTERVAL_S)
+        return result
 
     def _send_change(self, change: Change) -> Json:
         """Repeats a change with an unknown outcome until `timeout_s` has passed."""
@@ -258,13 +285,8 @@ class Transport:
         return result
 
     def send_request(self, method: str, path: str, body: Json | None = None) -> Json:
-        def read_json(server: Server) -> Json:
-            with server.open_response(method, path, body) as response:
-                result: Json = json.load(response)
-                return result
-
         if method == "GET" or path.startswith(STATELESS_PATHS):
-            return self._read_from_any_server(read_json)
+            return self._read_json(method, path, body)
         if path.startswith(REPEATABLE_PATHS):
             return self._send_change(Change(method, path, body))
         return self._send_once(method, path, body)
@@ -295,11 +317,11 @@ class Transport:
         raise ConnectionError(f"{path}: the server closed the stream")
 
     def stream_events_if_free(self, path: str, timeout_s: float) -> Generator[Json, None, None]:
-        """As `stream_events`, but ends silently if no stream is free or the server ends it."""
+        """As `stream_events`, but ends silently if no stream is free, or it fails or times out."""
         if not self._wait_permits.acquire(blocking=False):
             return
         try:
-            with suppress(ApiError, ConnectionError):
+            with suppress(ApiError, OSError):
                 yield from self.stream_events(path, timeout_s)
         finally:
             self._wait_permits.release()
