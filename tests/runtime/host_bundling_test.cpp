@@ -96,6 +96,19 @@ TEST_F(HostBundlingTest, LauncherAcceptsSeveralMessagesInOneBundle) {
   EXPECT_TRUE(run_until(io, 60s, [&] { return observation_count == 2; }));
 }
 
+TEST_F(HostBundlingTest, LauncherSendsDirectlyOnceOnlyPlainProbesArrive) {
+  asio::io_context io;
+  const RunClock clock = RunClock::from_current_time(0s);
+  const Key key = generate_key();
+  // Its forwarder has another port, and nothing reads `remote_forwarder_`.
+  HostBundling remote_bundling({remote_address_, launcher_port + 10}, launchers_, 9000);
+  const std::vector endpoints(launchers_.begin(), launchers_.end());
+  HostChannel channel(io, clock, bind_udp_socket(endpoints[0]), endpoints, 0, key, &bundling_);
+  HostChannel remote(io, clock, bind_udp_socket(endpoints[1]), endpoints, 1, key, &remote_bundling);
+  bundling_.confirm_size(remote_address_, 9000);
+  EXPECT_TRUE(run_until(io, 30s, [&] { return channel.get_bundle_bytes(1) == 0; }));
+}
+
 TEST_F(HostBundlingTest, LauncherKeepsReceivingAfterAHandlerThrows) {
   asio::io_context io;
   const RunClock clock = RunClock::from_current_time(0s);

@@ -10,6 +10,8 @@ constexpr std::uint32_t message_version = 1;
 constexpr std::string_view message_marker = "\xc1";
 constexpr std::size_t max_udp_payload_bytes = 65'507;
 constexpr Duration probe_interval = 100ms;
+/// Bundles end when this many in a row are lost while plain probes arrive.
+constexpr int max_unanswered_bundle_count = 8;
 constexpr Duration max_round_trip = 2s;
 
 }  // namespace
@@ -130,10 +132,23 @@ void HostChannel::merge_heartbeat(std::size_t host_index, const wire::ClockProbe
 void HostChannel::update_bundle_size(std::size_t host_index, const wire::ClockProbe& response) {
   const Endpoint launcher = endpoints_[host_index];
   if (!response.accepts_bundles()) return bundling_->reset_size(launcher.ipv4_address);
+  int& unanswered_count = unanswered_bundle_counts_[host_index];
   if (response.bundle_bytes() > 0) {
+    if (response.bundle_bytes() >= bundling_->get_confirmed_size(launcher.ipv4_address))
+      unanswered_count = 0;
     return bundling_->confirm_size(launcher.ipv4_address, response.bundle_bytes());
   }
-  for (const std::size_t size : bundling_->list_probe_sizes(launcher.ipv4_address)) {
+  // A firewall or the path's MTU can change at any time, so a size must stay confirmed.
+  if (unanswered_count >= max_unanswered_bundle_count) {
+    bundling_->reset_size(launcher.ipv4_address);
+    unanswered_count = 0;
+  }
+  std::vector<std::size_t> sizes = bundling_->list_probe_sizes(launcher.ipv4_address);
+  if (const std::size_t size = bundling_->get_confirmed_size(launcher.ipv4_address); size > 0) {
+    sizes.push_back(size);
+    ++unanswered_count;
+  }
+  for (const std::size_t size : sizes) {
     wire::HostMessage message = make_clock_probe();
     message.mutable_clock_probe()->set_bundle_bytes(size);
     send_packet(
@@ -186,12 +201,12 @@ ClockEstimates HostChannel::list_clock_estimates() const {
   return estimates;
 }
 
-/// Probes the first host, those that have not answered yet, and one other in turn.
+/// Probes the first host, those that have not answered yet or miss bundles, and one other in turn.
 Time HostChannel::send_clock_probes() {
   probed_index_ = (probed_index_ + 1) % endpoints_.size();
   for (std::size_t host_index = 0; host_index < endpoints_.size(); ++host_index) {
-    const bool is_due =
-        host_index == 0 || host_index == probed_index_ || !clock_samples_[host_index];
+    const bool is_due = host_index == 0 || host_index == probed_index_ ||
+                        !clock_samples_[host_index] || unanswered_bundle_counts_[host_index] > 1;
     if (host_index != own_index_ && is_due) send_message(host_index, make_clock_probe());
   }
   return clock_.get_time() + probe_interval;

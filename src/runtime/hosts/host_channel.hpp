@@ -84,6 +84,7 @@ class HostChannel {
   std::vector<char> receive_buffer_;
   std::vector<std::optional<ClockSample>> clock_samples_;
   std::vector<std::optional<Time>> heartbeats_;
+  std::map<std::size_t, int> unanswered_bundle_counts_;  ///< By host index.
   std::size_t probed_index_ = 0;
   bool is_clock_in_use_ = false;
   RepeatingTimer probe_timer_;
