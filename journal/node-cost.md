@@ -43,7 +43,7 @@ each one epoch without a notice (`grant_withdrawn`). The cache gives the same si
 
 ### The static program
 
-It is not position-independent, so it needs no relocated pages, and has no address randomization for its code. Embedding it in `skylease` would need no second file, but debuggers and profilers could not find it.
+It was not position-independent at first, to need no relocated pages; [now it is](bugs/node-program-without-randomization.md). Embedding it in `skylease` would need no second file, but debuggers and profilers could not find it.
 Controllers need TBB, which Debian has only as a shared library, and hosts are few and warm, so both keep `skylease`. mold took the parsers' objects for inline functions that they share, so GNU ld links it.
 
 ### Deferrable messages

@@ -17,7 +17,7 @@ foreach(module IN LISTS modules)
 endforeach()
 target_compile_definitions(skylease_node PRIVATE
   $<TARGET_PROPERTY:skylease_runtime,INTERFACE_COMPILE_DEFINITIONS>)
-target_link_libraries(skylease_node PRIVATE skylease_options -static
+target_link_libraries(skylease_node PRIVATE skylease_options -static-pie
   -Wl,--start-group ${archives} -Wl,--end-group healpix_cxx nettle protobuf-lite sodium xxhash z zstd)
 # mold also takes objects for the inline functions that they share, and with them the parsers.
 target_link_options(skylease_node PRIVATE -fuse-ld=bfd)

@@ -77,6 +77,8 @@ def test_run_without_arguments_runs_the_bundled_demo(prefix, tmp_path):
 def test_installed_launcher_runs_the_static_node_program(prefix, tmp_path):
     node_program = prefix / "lib/skylease/skylease-node"
     assert "NEEDED" not in run_command("objdump", "--private-headers", node_program)
+    # ET_DYN, so that the kernel randomizes the addresses of its code.
+    assert node_program.read_bytes()[16] == 3
     result = subprocess.run([node_program, "--help"], capture_output=True, text=True)
     assert result.returncode == 2 and "only a launcher" in result.stderr
 
