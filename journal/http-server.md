@@ -52,7 +52,8 @@ one, and `test_api_survives_transient_accept_error` timed out. `enable_connectio
 ### Limits
 
 The server holds 10,000 connections, or half of the descriptors that `ulimit -Hn` leaves, and 256 MiB of bodies. At either limit it closes
-the connections that have waited longest for their clients. Idle ones are closed after 60 s. Changes of terminals hold no thread while they wait. Any other route runs 384 requests at once, and others wait up to 5 s.
+the connections that have waited longest for their clients. Idle ones are closed after 60 s. Changes of terminals hold no thread while they wait. Any other route runs 384 requests at once, 16 of them for one fleet, and others wait up to 5 s.
+Listings and service records have [lower limits](bugs/listings-stall-other-minimums.md). A chunked body's trailer is discarded.
 Requests wait so that a terminal host gets at most 1,000 reads per second from each machine, and an access node 20 queries.
 
 Headers have at most 64 KiB, and a request must arrive within 5 s. A node must answer within 3 s. TLS is version 1.2 or later, and renewed files are taken within a second.

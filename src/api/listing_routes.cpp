@@ -300,7 +300,10 @@ void add_listing_routes(Router& router, ClusterView& view) {
   router.add_route(
       "GET", "/v1/terminals", std::bind_front(list_terminals, std::ref(view)),
       {.query_parameters = {"name", "fleet", "admission", "search", "first_user", "limit"},
-       .permits_fleet_tokens = true});
+       .permits_fleet_tokens = true,
+       .is_bulk_request = [](const HttpRequest& request) {
+         return !request.query_parameters.contains("name");
+       }});
   router.add_route("GET", "/v1/terminals/{user}/grants",
                    std::bind_front(open_stream<UserPoller>, std::ref(view)),
                    {.permits_fleet_tokens = true});

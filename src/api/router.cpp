@@ -15,7 +15,14 @@ namespace {
 
 /// A commit across zones takes 40 to 150 ms, so fewer threads would limit the rate of changes.
 constexpr std::size_t max_threads_per_route = 384;
+constexpr std::size_t max_bulk_threads_per_route = 8;
 constexpr Duration worker_timeout = 5s;
+
+/// Each fleet is one client, and the operator's tokens are another.
+TaskQuota get_quota(const Permission& permission, bool is_bulk) {
+  if (permission.is_fleet()) return {permission.fleet, is_bulk ? 1U : 16U};
+  return {"", is_bulk ? max_bulk_threads_per_route / 2 : max_threads_per_route};
+}
 
 bool is_parameter(const std::string& pattern) { return pattern.starts_with('{'); }
 
@@ -95,22 +102,29 @@ HttpResponse make_exception_response() {
 
 void Router::add_route(std::string method, std::string path, Handler handler,
                        RouteOptions options) {
-  WorkerPool& pool = workers_.try_emplace(method + " " + path, max_threads_per_route).first->second;
-  const auto post_request = [&pool, handler = std::move(handler)](RouteRequest request,
-                                                                  HttpResponder respond) {
-    pool.post_task([&handler, request = std::move(request), respond = std::move(respond),
-                    deadline = std::chrono::steady_clock::now() + worker_timeout] {
+  const std::string name = method + " " + path;
+  WorkerPool& pool = workers_.try_emplace(name, max_threads_per_route).first->second;
+  WorkerPool& bulk_pool =
+      workers_.try_emplace(name + " bulk", max_bulk_threads_per_route).first->second;
+  const auto post_request = [&pool, &bulk_pool, is_bulk_request = options.is_bulk_request,
+                             handler = std::move(handler)](RouteRequest request,
+                                                           HttpResponder respond) {
+    const bool is_bulk = is_bulk_request && is_bulk_request(request);
+    const TaskQuota quota = get_quota(request.permission, is_bulk);
+    auto task = [&handler, request = std::move(request), respond = std::move(respond),
+                 deadline = std::chrono::steady_clock::now() + worker_timeout] {
       try {
         if (std::chrono::steady_clock::now() >= deadline) {
-          throw runtime::UnavailableError(fmt::format(
-              "{} earlier requests occupied this route for {} s; this one had no effect",
-              max_threads_per_route, worker_timeout / 1s));
+          throw runtime::UnavailableError(
+              fmt::format("earlier requests occupied this route for {} s; this one had no effect",
+                          worker_timeout / 1s));
         }
         respond(handler(request));
       } catch (const std::exception&) {
         respond(make_exception_response());
       }
-    });
+    };
+    (is_bulk ? bulk_pool : pool).post_task(std::move(task), quota);
   };
   add_async_route(std::move(method), std::move(path), post_request, std::move(options));
 }

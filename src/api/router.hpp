@@ -35,6 +35,9 @@ struct RouteOptions {
   bool needs_token = true;
   /// The handler then reveals nothing but what `RouteRequest::permission` can read.
   bool permits_fleet_tokens = false;
+  /// Selects the requests whose time and memory grow with the number of terminals or days. Only few
+  /// of those run at once.
+  bool (*is_bulk_request)(const HttpRequest&) = nullptr;
 };
 
 /// One pool for each blocking route, so that a route that waits for a silent node delays no other.

@@ -251,7 +251,8 @@ HttpResponse get_fleet_usage(ClusterView& view, const fs::path& path, const Rout
 void add_usage_routes(Router& router, ClusterView& view, const fs::path& directory) {
   const fs::path path = usage::get_store_path(directory);
   const RouteOptions options{.query_parameters = {"from", "to", "format", "table"},
-                             .permits_fleet_tokens = true};
+                             .permits_fleet_tokens = true,
+                             .is_bulk_request = [](const HttpRequest&) { return true; }};
   router.add_route("GET", "/v1/terminals/{user}/usage",
                    std::bind_front(get_terminal_usage, std::ref(view), path), options);
   router.add_route("GET", "/v1/fleets/{fleet}/usage",

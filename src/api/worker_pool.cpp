@@ -18,8 +18,11 @@ WorkerPool::~WorkerPool() {
   thread_ended_.wait(lock, [this] { return thread_count_ == 0; });
 }
 
-void WorkerPool::post_task(std::function<void()> task) {
+void WorkerPool::post_task(std::function<void()> task, const TaskQuota& quota) {
   std::unique_lock lock(mutex_);
+  const auto client = clients_.try_emplace(quota.client).first;
+  if (client->second.admitted_count >= quota.max_running_count)
+    return client->second.waiting_tasks.push_back(std::move(task));
   if (tasks_.size() >= idle_thread_count_ && thread_count_ < max_thread_count_) {
     try {
       std::thread(&WorkerPool::run_tasks, this).detach();
@@ -28,9 +31,20 @@ void WorkerPool::post_task(std::function<void()> task) {
       if (thread_count_ == 0) throw;
     }
   }
-  tasks_.push_back(std::move(task));
+  ++client->second.admitted_count;
+  tasks_.emplace_back(std::move(task), client);
   lock.unlock();
   task_posted_.notify_one();
+}
+
+void WorkerPool::finish_task(Clients::iterator client) {
+  auto& [admitted_count, waiting_tasks] = client->second;
+  if (!waiting_tasks.empty()) {
+    tasks_.emplace_back(std::move(waiting_tasks.front()), client);
+    waiting_tasks.pop_front();
+  } else if (--admitted_count == 0) {
+    clients_.erase(client);
+  }
 }
 
 void WorkerPool::run_tasks() {
@@ -41,12 +55,13 @@ void WorkerPool::run_tasks() {
                           [this] { return is_stopping_ || !tasks_.empty(); });
     --idle_thread_count_;
     if (is_stopping_ || tasks_.empty()) break;
-    std::function<void()> task = std::move(tasks_.front());
+    auto [task, client] = std::move(tasks_.front());
     tasks_.pop_front();
     lock.unlock();
     task();
     task = nullptr;
     lock.lock();
+    finish_task(client);
   }
   --thread_count_;
   thread_ended_.notify_one();

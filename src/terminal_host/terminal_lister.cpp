@@ -8,6 +8,10 @@ namespace {
 
 /// Bounds the time for which a query with a selective filter blocks the host.
 constexpr int max_filtered_terminals_per_page = 4096;
+/// The same for rows with long itineraries.
+constexpr std::size_t max_row_bytes_per_page = 512 << 10;
+
+std::size_t hash_fleet(const std::string& fleet) { return std::hash<std::string>()(fleet) | 1; }
 
 }  // namespace
 
@@ -22,6 +26,7 @@ void TerminalLister::mark_changed(UserId user, bool may_have_left_fleet) {
   entry.change_number = entry.link_change_number = take_change_number();
   if (may_have_left_fleet) entry.fleet_change_number = entry.change_number;
   entry.hashes = watcher_.hash_snapshot(user);
+  entry.fleet_hash = 0;
 }
 
 void TerminalLister::detect_changes(UserId user) {
@@ -34,11 +39,15 @@ void TerminalLister::detect_changes(UserId user) {
   if (previous.admission != entry.hashes.admission) entry.change_number = entry.link_change_number;
 }
 
+bool TerminalLister::is_fleet_change_due(const Entry& entry, const wire::TerminalListing& listing) {
+  return listing.changed_after() > 0 && entry.fleet_change_number > listing.changed_after();
+}
+
 bool TerminalLister::matches_listing(const wire::UserSnapshot& snapshot,
                                      const wire::TerminalListing& listing) const {
   const bool lists_changes = listing.changed_after() > 0;
   const Entry& entry = entries_[users_.get_index(to_id<UserId>(snapshot.user()))];
-  if (lists_changes && entry.fleet_change_number > listing.changed_after()) return true;
+  if (is_fleet_change_due(entry, listing)) return true;
   return (snapshot.state() != customer::deleted_state || lists_changes) &&
          customer::matches_filters(snapshot, listing);
 }
@@ -47,17 +56,25 @@ wire::HostAnswer TerminalLister::list_terminals(UserId first_user,
                                                 const wire::TerminalListing& listing) {
   wire::HostAnswer answer;
   std::uint32_t index = users_.get_index(first_user);
+  const std::size_t fleet_hash = hash_fleet(listing.fleet());
+  std::size_t row_bytes = 0;
   for (int filtered_count = 0;
        index < entries_.size() && filtered_count < max_filtered_terminals_per_page &&
+       row_bytes < max_row_bytes_per_page &&
        std::cmp_less(answer.snapshots_size(), listing.max_count());
        ++index) {
-    const Entry& entry = entries_[index];
+    Entry& entry = entries_[index];
     const std::int64_t number =
         listing.includes_link_changes() ? entry.link_change_number : entry.change_number;
     if (number <= listing.changed_after()) continue;
+    if (!listing.fleet().empty() && entry.fleet_hash != 0 && entry.fleet_hash != fleet_hash &&
+        !is_fleet_change_due(entry, listing))
+      continue;
     ++filtered_count;
     const UserId user = users_.get_user(index);
+    row_bytes += cache_.get_rows().get_encoded_row(user).size();
     wire::UserSnapshot snapshot = watcher_.make_snapshot(user, context_.get_time());
+    entry.fleet_hash = hash_fleet(snapshot.fleet());
     if (!matches_listing(snapshot, listing)) continue;
     // The state can have changed since the last review, and can change back before the next.
     detect_changes(user);

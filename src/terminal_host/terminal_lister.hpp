@@ -29,9 +29,12 @@ class TerminalLister {
     std::int64_t link_change_number = 0;  ///< Of any change.
     SnapshotHashes hashes;
     std::int64_t fleet_change_number = 0;
+    std::size_t fleet_hash = 0;  ///< 0 until a listing has read the current row.
   };
 
   std::int64_t take_change_number();
+  /// Whether the terminal may have left the listed fleet since the reader's previous scan.
+  static bool is_fleet_change_due(const Entry& entry, const wire::TerminalListing& listing);
   bool matches_listing(const wire::UserSnapshot& snapshot,
                        const wire::TerminalListing& listing) const;
 

@@ -181,5 +181,24 @@ TEST_F(CustomerEventTest, DepartureFromAFleetIsListedAfterARestart) {
   EXPECT_EQ(last_event.fleet(), "south");
 }
 
+TEST_F(CustomerEventTest, OtherFleetsDoNotCountAgainstTheWorkOfAPage) {
+  wire::TerminalChange command;
+  command.set_fleet("north");
+  const std::uint32_t first_user = create_terminal(west);
+  for (int batch = 0; batch < 10; ++batch) create_terminals(500, west);
+  const std::uint32_t last_user = create_terminal(west, {command});
+  const auto list_first_page = [&] {
+    change_number = 0;
+    last_event.Clear();
+    read_events("north");
+    return last_event.user();
+  };
+  run_for(1s);
+  list_first_page();
+  EXPECT_EQ(list_first_page(), last_user);
+  change_terminal(first_user, {command});
+  EXPECT_EQ(list_first_page(), first_user);
+}
+
 }  // namespace
 }  // namespace skylease

@@ -21,6 +21,8 @@ namespace {
 
 /// The longest time that messages are delivered for before the socket is drained again.
 constexpr Duration delivery_slice = 500us;
+/// While messages wait, they get this many times the time that the launcher's queries have taken.
+constexpr int message_to_query_time_ratio = 4;
 /// After an interruption of this length, the socket can no longer be assumed to be empty.
 constexpr Duration min_stall = 2ms;
 constexpr Duration late_timer_threshold = 20ms;
@@ -121,7 +123,8 @@ void NodeLoop::run_node(Node& node) {
     }
     const Readiness ready = wait_for_events(node);
     if (ready.signal) handle_signal();
-    if (ready.launcher) {
+    if (const Time now = get_record_time();
+        ready.launcher && (now >= query_pause_end_ || transport.get_next_arrival() > now)) {
       // A command must not overtake the messages that were deferred before it.
       if (resources_.role == Role::access_node && !ready.is_outdated) {
         drain_sockets(ready, get_record_time());
@@ -279,8 +282,10 @@ void NodeLoop::handle_commands(Node& node) {
   ControlChannel& launcher = *resources_.launcher;
   launcher.flush_messages();
   wire::LauncherCommand command;
+  Duration query_duration{};
   // The launcher takes the next answer to mean that the previous record file is complete.
-  while (!resources_.history.is_rotating() && launcher.receive_message(command)) {
+  while (query_duration < delivery_slice && !resources_.history.is_rotating() &&
+         launcher.receive_message(command)) {
     if (command.control().has_set_conditions()) {
       set_conditions(command.control().set_conditions());
       node.set_draining(is_draining_);
@@ -302,8 +307,14 @@ void NodeLoop::handle_commands(Node& node) {
     } else if (command.has_control() || command.has_force_recovery()) {
       resources_.adapter.handle_command(node, command);
     } else {
+      const Time start = get_record_time();
       handle_query(node, command.query(), command.query_id());
+      query_duration += get_record_time() - start;
     }
+  }
+  if (query_duration >= delivery_slice) {
+    query_pause_end_ =
+        get_record_time() + std::min(message_to_query_time_ratio * query_duration, epoch_duration);
   }
   if (launcher.is_closed()) is_stopping_ = true;
 }

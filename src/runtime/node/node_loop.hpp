@@ -98,6 +98,7 @@ class NodeLoop final : public NodeContext {
   Time min_delivery_time_{};  ///< The node has not read a later time, and its clock must not go
                               ///< back.
   Time wait_end_{};           ///< When the last wait should have ended at the latest.
+  Time query_pause_end_ = Time::min();  ///< Until then, due messages go ahead of commands.
   Time cpu_shortage_end_ = Time::min();
   bool is_stopping_ = false;
   bool is_draining_ = false;
