@@ -13,6 +13,8 @@ which `down` prints and returns as `lost_service_records`. Its exit status stays
 
 **Wrong at first.** Both threads closed their connections at once, so neither checkpointed SQLite's log. They now close in turn.
 
+**Result.** The same run took 6.8 s to stop, and no sampled terminal had over 6.6 s unknown.
+
 **Cost.** `down` takes as long as the records need, and 6 s instead of 4 s beside a disk that hangs.
 
 **Test.** `test_down_saves_the_last_records_or_reports_their_loss` shows the report. The loss by size needs 300,000 minimums, and has no test in CI.
