@@ -11,6 +11,17 @@ constexpr int max_failed_plan_count = inherited_state_timeout_epochs / retry_epo
 /// A commit precedes the periodic pass that plans it by one epoch.
 constexpr Epoch first_grant_epochs = min_rate_answer_delay_epochs - 1;
 static_assert(first_grant_epochs > plan_lead_epochs);
+/// An access node grants a floor only under a gateway lease. It requests that after its next map,
+/// and a full gateway has leased the following epochs to other nodes.
+constexpr Epoch first_lease_epochs = 4;
+
+/// Returns the time from the plan of a floor to its first grant.
+Epoch get_first_grant_epochs(const Network& network) {
+  const bool needs_lease = std::ranges::any_of(network.gateways, [](const GatewaySite& gateway) {
+    return gateway.capacity_bps.has_value();
+  });
+  return first_grant_epochs + (needs_lease ? first_lease_epochs : 0);
+}
 
 bool has_planned_service(const scheduler::UserState* user) {
   return user && std::ranges::any_of(user->links, [&](const scheduler::PlannedLink& link) {
@@ -55,7 +66,7 @@ void AcknowledgementQueue::handle_planned_users(std::span<const UserId> users) {
     const scheduler::UserState* user = planner_.find_user(id);
     const bool is_served = has_planned_service(user);
     if (is_served && user->has_minimum()) {
-      start_stage(id, Stage::awaits_grant, first_grant_epochs);
+      start_stage(id, Stage::awaits_grant, get_first_grant_epochs(network_));
     } else if (is_served || ++waiters_.get_value(id).failed_plan_count == max_failed_plan_count) {
       send_acknowledgement(id);
     } else {

@@ -16,8 +16,8 @@ class AcknowledgementQueue {
   /// Sends the committed answer of a user through an access node.
   using Sender = std::function<void(UserId, AccessNodeId)>;
 
-  AcknowledgementQueue(scheduler::Planner& planner, Sender send_answer)
-      : planner_(planner), send_answer_(std::move(send_answer)) {}
+  AcknowledgementQueue(const Network& network, scheduler::Planner& planner, Sender send_answer)
+      : network_(network), planner_(planner), send_answer_(std::move(send_answer)) {}
 
   std::size_t size() const { return waiters_.size(); }
   bool contains(UserId user) const { return waiters_.contains(user); }
@@ -54,6 +54,7 @@ class AcknowledgementQueue {
   void end_stage(UserId user);
   void send_acknowledgement(UserId user);
 
+  const Network& network_;
   scheduler::Planner& planner_;
   Sender send_answer_;
   Epoch epoch_ = 0;

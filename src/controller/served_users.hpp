@@ -98,7 +98,7 @@ class ServedUsers : private AdmissionParts {
   /// The users that are served from those entries.
   std::set<UserId> early_users_;
   AcknowledgementQueue acknowledgements_{
-      planner_, [this](UserId user, AccessNodeId node) {
+      environment_.network, planner_, [this](UserId user, AccessNodeId node) {
         downlinks_.add_answer(node, make_answer(*environment_.ledger.find_entry(user)));
       }};
   std::deque<Departure> departures_;

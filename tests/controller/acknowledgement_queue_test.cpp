@@ -15,7 +15,7 @@ class AcknowledgementQueueTest : public scheduler::PlannerTest {
  protected:
   void SetUp() override {
     PlannerTest::SetUp();
-    queue.emplace(*planner, [this](UserId /*user*/, AccessNodeId node) {
+    queue.emplace(queue_network, *planner, [this](UserId /*user*/, AccessNodeId node) {
       answer_nodes.push_back(to_index(node));
     });
   }
@@ -39,6 +39,7 @@ class AcknowledgementQueueTest : public scheduler::PlannerTest {
     }
   }
 
+  Network queue_network = network;
   std::optional<AcknowledgementQueue> queue;
   std::vector<std::uint32_t> answer_nodes;
 };
@@ -59,6 +60,15 @@ TEST_P(AcknowledgementQueueTest, DelayOfAMinimumStartsWithItsPlan) {
   queue_newcomer(256'000);
   run_unplanned_epochs(80);
   run_planned_epochs(1 + plan_lead_epochs);
+  EXPECT_THAT(answer_nodes, IsEmpty());
+  run_planned_epochs(1);
+  EXPECT_THAT(answer_nodes, ElementsAre(7));
+}
+
+TEST_P(AcknowledgementQueueTest, MinimumAlsoWaitsForTheLeaseOfALimitedGateway) {
+  queue_network.gateways.back().capacity_bps = 1'000'000'000;
+  queue_newcomer(256'000);
+  run_planned_epochs(1 + plan_lead_epochs + 4);
   EXPECT_THAT(answer_nodes, IsEmpty());
   run_planned_epochs(1);
   EXPECT_THAT(answer_nodes, ElementsAre(7));
