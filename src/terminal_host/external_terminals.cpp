@@ -50,6 +50,14 @@ std::optional<ServiceTerms> get_last_terms(const Customer& row) {
                                                                : row.desired_terms());
 }
 
+/// The previous instance can have missed this release, which ends the admission that it recorded.
+void record_release(NodeContext& context, UserId user, std::uint32_t generation) {
+  context.get_history().add_record(AdmissionRecord{.time = context.get_record_time(),
+                                                   .user = user,
+                                                   .sequence = generation,
+                                                   .event = AdmissionEvent::released});
+}
+
 }  // namespace
 
 terminal::UserRange get_population_users(const Population& population, terminal::UserRange users) {
@@ -112,12 +120,7 @@ void ExternalTerminals::start_terminals(Time process_start, bool is_takeover) {
     if (has_journey(row)) resume_journey(row, is_takeover);
     terminals_.get_change_tracker().mark_changed(user);
     if (!is_recorded(row)) {
-      if (is_takeover) {
-        context_.get_history().add_record(AdmissionRecord{.time = context_.get_record_time(),
-                                                          .user = user,
-                                                          .sequence = row.generation(),
-                                                          .event = AdmissionEvent::released});
-      }
+      if (is_takeover) record_release(context_, user, row.generation());
       return remove_vehicle(user);
     }
     if (row.is_deleted()) deleted_users_.push_back(user);
@@ -132,8 +135,11 @@ void ExternalTerminals::start_terminals(Time process_start, bool is_takeover) {
     const Customer row = *cache_.get_rows().find_row(user);
     // A terminal without a stored admission has nothing that an earlier release would end.
     if (terminals_.get_terminal(user).admission.phase != terminal::Phase::inactive ||
-        row.release_generation() == row.generation())
+        row.release_generation() == row.generation()) {
       apply_release(row);
+    } else if (is_takeover && row.release_generation() > 0) {
+      record_release(context_, user, row.release_generation());
+    }
     apply_admission(row);
     if (has_journey(row)) schedule_journey(row);
   }

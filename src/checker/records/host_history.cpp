@@ -34,7 +34,7 @@ UserRecords HostCursor::read_user_records(UserId user) {
     tenure_records_.push_back({tenures[index].assignment, tenure_rows_[index].get_records()});
     if (tenures[index].duty.is_empty()) continue;
     begin_duty(user, tenures[index].duty.start);
-    append_duty(tenure_rows_[index], tenures[index].duty.end);
+    append_duty(tenure_rows_[index], tenures[index].duty);
   }
   return duty_rows_.get_records();
 }
@@ -67,10 +67,18 @@ void HostCursor::begin_duty(UserId user, Time time) {
   }
 }
 
-void HostCursor::append_duty(const Rows& rows, Time end) {
+void HostCursor::append_duty(const Rows& rows, TimeSpan duty) {
+  const Time end = duty.end;
   const auto precedes_end = [end](Time time) { return time < end; };
-  std::ranges::copy_if(rows.admissions, std::back_inserter(duty_rows_.admissions), precedes_end,
-                       &AdmissionRecord::time);
+  std::uint32_t highest_sequence = 0;
+  for (const AdmissionRecord& row : duty_rows_.admissions)
+    highest_sequence = std::max(highest_sequence, row.sequence);
+  for (const AdmissionRecord& row : rows.admissions) {
+    // A successor restates the last release, which ends no admission that has followed it.
+    const bool is_restated = row.event == AdmissionEvent::released &&
+                             row.sequence < highest_sequence && row.time < duty.start + 1s;
+    if (precedes_end(row.time) && !is_restated) duty_rows_.admissions.push_back(row);
+  }
   std::ranges::copy_if(rows.demand, std::back_inserter(duty_rows_.demand), precedes_end,
                        &DemandRecord::time);
   std::ranges::copy(rows.grants, std::back_inserter(duty_rows_.grants));

@@ -54,7 +54,7 @@ class HostCursor {
   void split_by_tenure(const RecordFile* file, const UserRecords& records);
   /// Ends what only the previous instance knew: a suspension, and the demand.
   void begin_duty(UserId user, Time time);
-  void append_duty(const Rows& rows, Time end);
+  void append_duty(const Rows& rows, TimeSpan duty);
 
   const HostHistory& host_;
   std::deque<UserCursor> cursors_;
