@@ -94,5 +94,5 @@ compares the instances' grants at each access node:
 | `stale_term` | The lower assignment was sent later, and the access node did not restart in between |
 
 In the first second after a takeover, a grant needs only a request under an earlier instance, or one that a crash can have lost. A rank can fall
-across a takeover only if the position has changed, or if no instance recorded one of the user's sequence numbers. All other promises follow the highest assignment that has started. From a failure until the takeover, the host's users are not checked, so a
+across a takeover only if the position has changed, or after a release, which the successor [records](bugs/forgotten-admission-passes-check.md). All other promises follow the highest assignment that has started. From a failure until the takeover, the host's users are not checked, so a
 killed machine makes the verdict `INCOMPLETE`, and a paused one `INVALID`. A machine that stops with only standbys prevents no pass.

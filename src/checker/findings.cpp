@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <mutex>
-#include <set>
 
 #include "checker/parallel.hpp"
 #include "checker/promises/admitted_loads.hpp"
@@ -16,6 +15,7 @@
 #include "checker/promises/ledger_audit.hpp"
 #include "checker/promises/minimum_checks.hpp"
 #include "checker/promises/rank_checks.hpp"
+#include "checker/promises/suspension_checks.hpp"
 #include "checker/promises/takeover_checks.hpp"
 
 namespace skylease::checker {
@@ -68,6 +68,7 @@ class RunAnalysis {
                          findings_.violations);
     check_displacements(context_, needed_units_, held_units_, observation_gaps_,
                         std::move(displacements_), threading_, findings_.violations);
+    suspensions_.check_causes(context_, threading_, findings_.violations);
     findings_.unrecorded_access_nodes = find_unrecorded_access_nodes();
     findings_.audited_region_count = ledgers_.get_region_count();
     findings_.control_plane = std::move(control_plane_.measures);
@@ -118,6 +119,7 @@ class RunAnalysis {
     ViolationLog violations;
     GrantedTerms granted_terms;
     AdmittedLoads admitted_loads;
+    Suspensions suspensions;
     std::vector<Shortfall> shortfalls;
     std::vector<Displacement> displacements;
     for (const auto& [tile, id] : sorted_users) {
@@ -129,6 +131,7 @@ class RunAnalysis {
       check_leases(user, violations);
       check_ranks(user, violations);
       admitted_loads.add_user(user);
+      suspensions.add_user(user, drops);
       if (!is_unrecorded(id)) ledgers_.check_user(user, violations);
       collect_shortfall(user, drops, shortfalls);
       collect_displacements(user, displacements, violations);
@@ -150,6 +153,7 @@ class RunAnalysis {
     findings_.service.merge_measures(service);
     granted_terms_.merge_terms(granted_terms);
     admitted_loads_.merge_loads(std::move(admitted_loads));
+    suspensions_.merge_suspensions(std::move(suspensions));
     std::ranges::move(shortfalls, std::back_inserter(shortfalls_));
     std::ranges::move(displacements, std::back_inserter(displacements_));
   }
@@ -170,19 +174,12 @@ class RunAnalysis {
   }
 
   std::vector<AccessNodeId> find_unrecorded_access_nodes() const {
-    std::set<NodeAddress> recorded;
-    for (const RecordFile& file : context_.history.files) recorded.insert(file.node);
-    const auto& periods = context_.history.missing_file_periods;
     std::vector<AccessNodeId> nodes;
     for (std::uint32_t index = 0; index < context_.network.get_access_node_count(); ++index) {
       const auto node = to_id<AccessNodeId>(index);
-      TimeSet unrecorded;
-      if (!recorded.contains(to_address(node))) unrecorded = to_times(context_.epochs);
-      if (const auto entry = periods.find(to_address(node)); entry != periods.end()) {
-        for (const auto& [start, end] : entry->second) unrecorded.add_span({start, end});
-      }
       // A node that is dead at a rotation has no file in the new segment, but its grants can last.
-      unrecorded = unrecorded & context_.connectivity.get_running_times(to_address(node));
+      const TimeSet unrecorded = find_unrecorded_times(context_, node) &
+                                 context_.connectivity.get_running_times(to_address(node));
       if (has_granted_units(node, get_contained_epochs(unrecorded) & context_.epochs))
         nodes.push_back(node);
     }
@@ -205,8 +202,9 @@ class RunAnalysis {
   NeededUnitStore needed_units_;
   HeldUnitStore held_units_;
   ObservationGapStore observation_gaps_;
-  std::mutex mutex_;  ///< Guards the next five members.
+  std::mutex mutex_;  ///< Guards the next six members.
   AdmittedLoads admitted_loads_;
+  Suspensions suspensions_;
   GrantedTerms granted_terms_;
   std::vector<Shortfall> shortfalls_;
   std::vector<Displacement> displacements_;

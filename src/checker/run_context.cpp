@@ -31,6 +31,7 @@ RunContext::RunContext(const Scenario& scenario, const Network& network, const W
       transmissions(instance_files, epochs),
       node_lags(history),
       active_fades(epochs) {
+  for (const RecordFile& file : history.files) recorded_nodes.insert(file.node);
   for (const auto& [host, host_tenures] : tenures)
     connectivity.replace_faults(to_address(host), list_duty_faults(host_tenures, history.summary));
   for (const auto& [start, end] : history.unobserved_periods)
@@ -69,6 +70,16 @@ RunContext::RunContext(const Scenario& scenario, const Network& network, const W
 std::string RunContext::describe_access_node(AccessNodeId node) const {
   return fmt::format("{}:{} (access node {})", network.is_satellite(node) ? "satellite" : "cell",
                      network.get_access_node_name(node), to_index(node));
+}
+
+TimeSet find_unrecorded_times(const RunContext& context, AccessNodeId node) {
+  TimeSet times;
+  if (!context.recorded_nodes.contains(to_address(node))) times = to_times(context.epochs);
+  const auto& periods = context.history.missing_file_periods;
+  if (const auto entry = periods.find(to_address(node)); entry != periods.end()) {
+    for (const auto& [start, end] : entry->second) times.add_span({start, end});
+  }
+  return times;
 }
 
 }  // namespace skylease::checker

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -57,6 +58,7 @@ struct RunContext {
   EpochSet unobserved_epochs;  ///< When terminals without history can have held any unit.
   std::vector<const RecordFile*> host_files;      ///< Of each host's instance 0.
   std::vector<const RecordFile*> instance_files;  ///< Those, and the files of standbys.
+  std::set<NodeAddress> recorded_nodes;           ///< Those with any file.
   Tenures tenures;
   std::vector<std::uint32_t> unrecorded_hosts;  ///< See `list_unrecorded_hosts`.
   /// The address of a terminal host stands for the instance that has the duty.
@@ -74,5 +76,8 @@ struct RunContext {
   std::vector<ControllerPaths> controller_paths;  ///< By region.
   std::vector<Epoch> split_end_epochs;            ///< By region; see `find_split_end`.
 };
+
+/// Returns when `node` has no record file.
+TimeSet find_unrecorded_times(const RunContext& context, AccessNodeId node);
 
 }  // namespace skylease::checker

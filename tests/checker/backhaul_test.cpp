@@ -95,6 +95,7 @@ TEST_F(BackhaulTest, OnlyFullGatewaysExcuseAPreemption) {
   EXPECT_EQ(count_violations(), (Counts{{"displaced_minimum", 1}}));
   add_fault("kill", Role::gateway, 0, 9s, 9'500ms);
   EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_EQ(count_exemptions(), (Counts{{"backhaul_preemption", 1}}));
 }
 
 }  // namespace

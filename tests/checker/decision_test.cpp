@@ -67,8 +67,15 @@ TEST_F(RegistryWaitTest, OnlyACutOfAllPathsBetweenTheLeadersExcusesATimeout) {
   EXPECT_EQ(count_violations(), one_violation);
   cut.peers = {{Role::registry, 0}, {Role::registry, 1}};
   EXPECT_EQ(count_violations(), one_violation);
+  EXPECT_EQ(count_exemptions(), Counts{});
   cut.peers.push_back({Role::registry, 2});
   EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_EQ(count_exemptions(), (Counts{{"no_registry", 1}}));
+  cut.end = 10s;
+  EXPECT_EQ(count_violations(), Counts{});
+  cut.end = 9900ms;
+  EXPECT_EQ(count_violations(), one_violation);
+  cut.end = infinite_time;
   cut.node->index = 2;
   EXPECT_EQ(count_violations(), one_violation);
 }

@@ -385,6 +385,7 @@ TEST_F(DisplacementTest, LaterArrivalMayTakeUnitsThatWouldNotHaveServedTheMinimu
     add_grant(0, cell_b, {20, 100}, 0, previous_units);
     add_grant(0, cell_b, {100, 102}, 0, remaining_units);
     const auto count = count_violations()["overcommit"];
+    EXPECT_EQ(count_exemptions()["immaterial_beam"], 1 - count);
     grants.resize(grants.size() - 2);
     return count;
   };
@@ -502,7 +503,10 @@ TEST_F(DisplacementTest, CustomerThatReturnsWithinTheHysteresisIsNoLaterArrival)
     }
     const Verdict verdict =
         check_history(run.scenario, run.network, run.world, run.history, Threading::single_thread);
-    return nlohmann::json::parse(verdict.report_json)["violations"]["overcommit"].get<int>();
+    const nlohmann::json report = nlohmann::json::parse(verdict.report_json);
+    const int count = report["violations"]["overcommit"];
+    EXPECT_EQ(report["excused"]["entry_hysteresis"], 1 - count);
+    return count;
   };
   EXPECT_EQ(count_overcommits(45.0096), 0);
   EXPECT_EQ(count_overcommits(45.0098), 1);

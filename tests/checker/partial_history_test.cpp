@@ -111,6 +111,8 @@ class PartialHistoryTest : public PlantedHistoryTest {
     const FaultRecord outage{2s, infinite_time, "kill", "a",
                              NodeAddress{Role::access_node, cell_a}};
     run.history.summary.faults = {outage};
+    std::erase_if(run.history.files,
+                  [&](const RecordFile& file) { return file.node == outage.node; });
     narrow_outages({&outage, 1}, run.history);
     return check_recorded_run(run);
   }
@@ -123,12 +125,20 @@ TEST_F(PartialHistoryTest, AccessNodeWithoutHistoryRunsWhileItHasLinks) {
   EXPECT_THAT(check_after_crash().text, HasSubstr("slow_restore at 10.060 s"));
 }
 
-TEST_F(PartialHistoryTest, LinkWithTheExtendedMapTimeoutDoesNotPostponeTheCrash) {
-  plant_cell_kill(min_rate_bps, 104);
-  links.front().end = 10'060ms + extended_map_timeout;
+TEST_F(PartialHistoryTest, GrantCanExpireWithinTheExtendedMapTimeoutOfAnUndatedCrash) {
+  plant_cell_kill(min_rate_bps, 115);
+  links.front().end = 10'300ms + extended_map_timeout;
   EXPECT_EQ(check_after_crash().violation_count, 0);
-  grants.front().end_epoch = 90;
-  EXPECT_THAT(check_after_crash().text, HasSubstr("_minimum at 9.000 s"));
+  EXPECT_THAT(check_after_crash().text, HasSubstr("undated_crash 1"));
+  links.front().end += 1ms;
+  EXPECT_THAT(check_after_crash().text, HasSubstr("displaced_minimum at 10.300 s"));
+}
+
+TEST_F(PartialHistoryTest, WithdrawalBeforeAnUndatedCrashIsADisplacement) {
+  plant_cell_kill(min_rate_bps, 115);
+  links.front().end = 10'060ms + extended_map_timeout;
+  add_grant(0, cell_a, {103, 103}, 0, 0);
+  EXPECT_THAT(check_after_crash().text, HasSubstr("displaced_minimum at 10.300 s"));
 }
 
 TEST_F(PartialHistoryTest, OutageOnAnAccessNodeWithoutHistoryIsAViolation) {
@@ -150,13 +160,13 @@ TEST_F(PartialHistoryTest, BesideAHostWithoutHistoryOnlyANoticeExcusesAnOutage) 
   };
   EXPECT_EQ(check_without_host().violation_count, 2);
   add_event(0, 10s, suspended);
-  EXPECT_EQ(check_run().violation_count, 2);
+  EXPECT_EQ(check_run().violation_count, 3);
   EXPECT_EQ(check_without_host().violation_count, 0);
   EXPECT_THAT(check_without_host().text, HasSubstr("not checked: the users of terminal hosts 1"));
   EXPECT_EQ(check_without_host().exit_status, ExitStatus::invalid_run);
-  EXPECT_THAT(check_without_host().text, HasSubstr("unrecorded_users 2"));
+  EXPECT_THAT(check_without_host().text, HasSubstr("unrecorded_users 3"));
   unobserved_end = 2s;
-  EXPECT_EQ(check_without_host().violation_count, 2);
+  EXPECT_EQ(check_without_host().violation_count, 3);
 }
 
 TEST_F(PartialHistoryTest, FloorsOfOtherUsersAreNotExported) {

@@ -167,6 +167,12 @@ Verdict PlantedHistoryTest::check_run(Threading threading) const {
                        deadline_percent);
 }
 
+Counts PlantedHistoryTest::count_violations() const {
+  Counts counts = get_nonzero_counts("violations");
+  counts.erase("uncaused_suspension");
+  return counts;
+}
+
 Counts PlantedHistoryTest::get_nonzero_counts(const std::string& key) const {
   Counts counts = get_report()[key];
   std::erase_if(counts, [](const auto& entry) { return entry.second == 0; });

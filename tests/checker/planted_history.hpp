@@ -60,7 +60,9 @@ class PlantedHistoryTest : public testing::Test {
   Verdict check_run(Threading threading = Threading::single_thread) const;
   nlohmann::json get_report() const { return nlohmann::json::parse(check_run().report_json); }
   Counts get_nonzero_counts(const std::string& key) const;
-  Counts count_violations() const { return get_nonzero_counts("violations"); }
+  /// Omits `uncaused_suspension`: a planted shortage has no cause, and suspension_test.cpp tests
+  /// it.
+  Counts count_violations() const;
   Counts count_exemptions() const { return get_nonzero_counts("excused"); }
   Counts count_lost_epochs() const { return get_report()["min_rate_user_epochs"]["lost_by_cause"]; }
 

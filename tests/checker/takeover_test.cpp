@@ -1,5 +1,6 @@
 #include "checker/planted_history.hpp"
 #include "checker/promises/deadline_checks.hpp"
+#include "checker/promises/displacement_checks.hpp"
 #include "checker/promises/grant_checks.hpp"
 #include "checker/promises/rank_checks.hpp"
 #include "checker/promises/takeover_checks.hpp"
@@ -103,6 +104,8 @@ class TakeoverExcuseTest : public PlantedHistoryTest {
                  log);
     check_ranks(user, log);
     check_deadlines(user, {}, log);
+    displacements.clear();
+    collect_displacements(user, displacements, log);
     return log;
   }
 
@@ -121,12 +124,15 @@ class TakeoverExcuseTest : public PlantedHistoryTest {
       set_position(record, {lat_deg, 5});
       run.world.get_external_users().add_record(record);
     }
-    return check_user(run).get_count(ViolationKind::lost_admission);
+    last_log = check_user(run);
+    return last_log.get_count(ViolationKind::lost_admission);
   }
 
+  ViolationLog last_log;  ///< Of `count_lost_admissions`.
   std::vector<Tenure> tenures{
       {.times = {0s, infinite_time}},
       {.assignment = 11, .times = {10s, infinite_time}, .is_takeover = true}};
+  std::vector<Displacement> displacements;  ///< Those of `check_user` without an exemption.
   std::vector<AdmissionRecord> predecessor_rows;
   std::vector<std::uint32_t> unrecorded_hosts;
 };
@@ -135,6 +141,11 @@ TEST_F(TakeoverExcuseTest, SuccessorInheritsOnlyTheGrantsOfARequest) {
   add_grant(0, cell_a, {103, 106});
   EXPECT_EQ(count_overcommits(), 1);
   predecessor_rows.push_back({9s, UserId{0}, 1});
+  EXPECT_EQ(count_overcommits(), 0);
+  EXPECT_EQ(check_user(record_run()).get_count(Exemption::inherited_grant), 1);
+  grants.back().received = 11s;
+  EXPECT_EQ(count_overcommits(), 1);
+  grants.back().received = 10'999ms;
   EXPECT_EQ(count_overcommits(), 0);
   tenures[1].is_takeover = false;
   EXPECT_EQ(count_overcommits(), 1);
@@ -155,6 +166,7 @@ TEST_F(TakeoverExcuseTest, RankFallsOnlyWithAMoveAtTheTakeover) {
   add_event(0, 10'200ms, AdmissionEvent::admitted);
   admissions.back().admission_epoch = 70;
   EXPECT_EQ(count_lost_admissions(100), 0);
+  EXPECT_EQ(last_log.get_count(Exemption::unrecorded_move), 1);
   EXPECT_EQ(count_lost_admissions(200), 1);
 }
 
@@ -167,11 +179,12 @@ TEST_F(TakeoverExcuseTest, RankCanFallInAnEpochWhoseInstanceHasNoHistory) {
   unrecorded_hosts = {0};
   tenures[0].duty = {0s, 5s};
   EXPECT_EQ(count_lost_admissions(200), 0);
+  EXPECT_EQ(last_log.get_count(Exemption::unrecorded_move), 1);
   tenures[0].duty = {0s, 8s};
   EXPECT_EQ(count_lost_admissions(200), 1);
 }
 
-TEST_F(TakeoverExcuseTest, OnlyATakeoverAfterTheStartOfABookingExcusesALowerRank) {
+TEST_F(TakeoverExcuseTest, TakeoverAfterABookingExcusesNoLowerRank) {
   scenario.populations[0].external = true;
   admit_user(0, min_rate_bps);
   admissions.back().admission_epoch = 9;
@@ -179,31 +192,25 @@ TEST_F(TakeoverExcuseTest, OnlyATakeoverAfterTheStartOfABookingExcusesALowerRank
   admissions.back().admission_epoch = 70;
   for (AdmissionRecord& row : admissions) row.max_links = 2;
   // This booking follows the rank's epoch and precedes the answer. The user moves long after both.
-  const EpochSpan past_booking{80, 90};
-  EXPECT_EQ(count_lost_admissions(200, past_booking), 0);
-  EXPECT_EQ(count_lost_admissions(200, EpochSpan{1000, 2000}), 1);
-  tenures[1].is_takeover = false;
-  EXPECT_EQ(count_lost_admissions(200, past_booking), 1);
+  EXPECT_EQ(count_lost_admissions(200, EpochSpan{80, 90}), 1);
 }
 
-TEST_F(TakeoverExcuseTest, RankCanFallAfterAChangeThatNoInstanceRecorded) {
+TEST_F(TakeoverExcuseTest, HostNoticesTheEndOfABookingWithinOneMinute) {
+  scenario.populations[0].external = true;
+  scenario.run.duration = summary.end = 90s;
   admit_user(0, min_rate_bps);
   admissions.back().admission_epoch = 9;
-  for (const AdmissionEvent event : {AdmissionEvent::request, AdmissionEvent::admitted})
-    add_event(0, 10'200ms, event, 3);
-  admissions.back().admission_epoch = 101;
-  EXPECT_EQ(check_user(record_run()).get_count(ViolationKind::lost_admission), 0);
-  for (AdmissionRecord& row : admissions) row.sequence = std::min(row.sequence, 2U);
-  EXPECT_EQ(check_user(record_run()).get_count(ViolationKind::lost_admission), 1);
-}
-
-TEST_F(TakeoverExcuseTest, RefusalCanFollowAReleaseThatNoInstanceRecorded) {
-  admit_user(0, min_rate_bps);
-  for (const AdmissionEvent event : {AdmissionEvent::request, AdmissionEvent::refused})
-    add_event(0, 10'200ms, event, 3);
-  EXPECT_EQ(check_user(record_run()).get_count(ViolationKind::lost_admission), 0);
-  for (AdmissionRecord& row : admissions) row.sequence = std::min(row.sequence, 2U);
-  EXPECT_EQ(check_user(record_run()).get_count(ViolationKind::lost_admission), 1);
+  add_event(0, 80s, AdmissionEvent::admitted);
+  for (AdmissionRecord& row : admissions) row.max_links = 2;
+  const auto count_with_rank = [&](Epoch rank_epoch) {
+    admissions.back().admission_epoch = rank_epoch;
+    return count_lost_admissions(1, EpochSpan{5, 150});
+  };
+  EXPECT_EQ(count_with_rank(150), 0);
+  EXPECT_EQ(last_log.get_count(Exemption::late_booking_exit), 0);
+  EXPECT_EQ(count_with_rank(769), 0);
+  EXPECT_EQ(last_log.get_count(Exemption::late_booking_exit), 1);
+  EXPECT_EQ(count_with_rank(770), 1);
 }
 
 TEST_F(TakeoverExcuseTest, RankOfAnAnnouncedMoveIsNotJudgedAfterAnEarlierRelease) {
@@ -216,6 +223,84 @@ TEST_F(TakeoverExcuseTest, RankOfAnAnnouncedMoveIsNotJudgedAfterAnEarlierRelease
   EXPECT_EQ(count_lost_admissions(1), 1);
   admissions.back().time = 16s;
   EXPECT_EQ(count_lost_admissions(1), 0);
+  EXPECT_EQ(last_log.get_count(Exemption::cancelled_move), 1);
+  ++admissions[2].admission_epoch;
+  EXPECT_EQ(count_lost_admissions(1), 1) << "no move is announced over 2 s ahead";
+}
+
+TEST_F(TakeoverExcuseTest, SuccessorMissesMapsOnlyUntilThePreviousGrantsExpire) {
+  tenures[0].duty = {0s, 10s};
+  admit_user(0, min_rate_bps);
+  GrantRecord& grant = add_grant(0, cell_a, {10, 103});
+  EXPECT_EQ(check_user(record_run()).get_count(Exemption::takeover_map), 1);
+  EXPECT_EQ(displacements.size(), 0);
+  grant.end_epoch = 104;
+  EXPECT_EQ(check_user(record_run()).get_count(Exemption::takeover_map), 0);
+  EXPECT_EQ(displacements.size(), 1);
+}
+
+/// User 0 is admitted with sequence 1. The rows from 10 s on are those of a successor.
+class SequenceGapTest : public PlantedHistoryTest {
+ protected:
+  SequenceGapTest() {
+    admit_user(0, min_rate_bps);
+    admissions.back().admission_epoch = 9;
+  }
+
+  void add_answer(Time time, std::uint32_t sequence, AdmissionEvent event) {
+    add_event(0, time, AdmissionEvent::request, sequence);
+    add_event(0, time, event, sequence);
+    admissions.back().admission_epoch = get_epoch(time);
+  }
+
+  std::uint64_t count_lost_admissions() {
+    constexpr Time takeover_time = 10s;
+    std::array<RecordFile, 2> files;
+    for (const bool is_successor : {false, true}) {
+      files[is_successor].node = get_instance_address(TerminalHostId{0}, is_successor);
+      HistoryWriter writer(&files[is_successor].contents);
+      for (const AdmissionRecord& row : admissions) {
+        if ((row.time >= takeover_time) == is_successor) writer.add_record(row);
+      }
+      writer.add_record(LinkRecord{is_successor ? takeover_time : 1s, infinite_time, UserId{0},
+                                   AccessNodeId{cell_a}});
+      writer.close();
+    }
+    const RecordedRun run = record_run();
+    RunContext context = run.make_context();
+    const TimeSpan successor_times{takeover_time, infinite_time};
+    context.tenures[TerminalHostId{0}] = {
+        {&files[0], 0, {0s, infinite_time}, {0s, takeover_time}},
+        {&files[1], 11, successor_times, successor_times, /*is_takeover=*/true}};
+    const HostHistory host(context, TerminalHostId{0}, {0, 1});
+    HostCursor cursor(host);
+    Visibility visibility(context);
+    const UserTimeline user(context, visibility, UserId{0}, cursor.read_user_records(UserId{0}));
+    ViolationLog log;
+    check_ranks(user, log);
+    check_deadlines(user, {}, log);
+    return log.get_count(ViolationKind::lost_admission);
+  }
+};
+
+TEST_F(SequenceGapTest, RefusalOrLowerRankNeedsARecordedRelease) {
+  for (const AdmissionEvent event : {AdmissionEvent::refused, AdmissionEvent::admitted}) {
+    admissions.resize(2);
+    add_answer(10s, 3, event);
+    EXPECT_EQ(count_lost_admissions(), 1);
+    admissions.resize(2);
+    add_event(0, 10s, AdmissionEvent::released, 2);
+    add_answer(10s, 3, event);
+    EXPECT_EQ(count_lost_admissions(), 0);
+  }
+}
+
+TEST_F(SequenceGapTest, RestatedReleaseEndsNoLaterAdmission) {
+  add_event(0, 3s, AdmissionEvent::released, 2);
+  add_answer(4s, 3, AdmissionEvent::admitted);
+  add_event(0, 10s, AdmissionEvent::released, 2);
+  add_answer(10s, 5, AdmissionEvent::refused);
+  EXPECT_EQ(count_lost_admissions(), 1);
 }
 
 }  // namespace

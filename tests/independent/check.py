@@ -118,6 +118,8 @@ def find_disagreements(result, report):
     """Compares verdicts, not counts: the two checkers divide one defect into different rows."""
     disagreements = []
     for counter, reported_count in report["violations"].items():
+        if counter == "uncaused_suspension":  # No table has the fades or the changes of a network.
+            continue
         count = len(result.violations.get(counter, []))
         if (count and not reported_count) or (
             reported_count and not count and result.covers_all_users

@@ -17,6 +17,13 @@ bool NodeLags::was_stopped(NodeAddress node, TimeSpan times) const {
   return lags != nullptr && lags->stopped_times.overlaps_span(times);
 }
 
+TimeSet NodeLags::get_lag_times(NodeAddress node) const {
+  const Lags* lags = find_lags(node);
+  if (lags == nullptr) return {};
+  TimeSet times = lags->late_times;
+  return times |= lags->stopped_times;
+}
+
 const NodeLags::Lags* NodeLags::find_lags(NodeAddress node) const {
   tbb::collaborative_call_once(is_loaded_, [&] {
     for (const RecordFile& file : history_.files) {

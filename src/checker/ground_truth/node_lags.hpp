@@ -20,6 +20,8 @@ class NodeLags {
   bool was_late(NodeAddress node, TimeSpan times) const;
   /// Whether it had a lag that no link survives, and that is therefore a failure.
   bool was_stopped(NodeAddress node, TimeSpan times) const;
+  /// Returns when it had a lag of either kind.
+  TimeSet get_lag_times(NodeAddress node) const;
 
  private:
   struct Lags {

@@ -5,7 +5,6 @@
 #include <bit>
 
 #include "checker/ground_truth/tile_owners.hpp"
-#include "checker/promises/rank_checks.hpp"
 #include "history/enum_names.hpp"
 
 namespace skylease::checker {
@@ -72,9 +71,19 @@ TimeSet find_registry_waits(const UserTimeline& user) {
 void check_decisions(const UserTimeline& user, ViolationLog& log) {
   constexpr Duration decision_timeout = 20s;
   if (user.admission.timed_out_times.is_empty()) return;
-  for (const TimeSpan undecided : (user.admission.timed_out_times - find_registry_waits(user)) &
-                                      to_times(user.enforced & user.connected)) {
-    if (undecided.get_length() <= user.context.scale_deadline(decision_timeout)) continue;
+  const TimeSet registry_waits = find_registry_waits(user);
+  const TimeSet undecided_times =
+      user.admission.timed_out_times & to_times(user.enforced & user.connected);
+  const auto is_overdue = [&](TimeSpan span) {
+    return span.get_length() > user.context.scale_deadline(decision_timeout);
+  };
+  for (const TimeSpan undecided : undecided_times) {
+    if (is_overdue(undecided) &&
+        std::ranges::none_of(TimeSet(undecided) - registry_waits, is_overdue))
+      log.add_exemption(Exemption::no_registry);
+  }
+  for (const TimeSpan undecided : undecided_times - registry_waits) {
+    if (!is_overdue(undecided)) continue;
     log.add_violation(ViolationKind::unanswered_request,
                       {undecided.start, user.id, std::nullopt,
                        fmt::format("got only commit_timeout for {:.3f} s with a path to the quorum",
@@ -85,8 +94,6 @@ void check_decisions(const UserTimeline& user, ViolationLog& log) {
 void check_admission_kept(const UserTimeline& user, ViolationLog& log) {
   const AdmissionHistory& admission = user.admission;
   for (const AdmissionRecord& answer : admission.revoking_answers) {
-    if (answer.event == AdmissionEvent::refused && follows_unrecorded_change(user, answer))
-      continue;
     const std::string outcome =
         answer.event == AdmissionEvent::refused
             ? fmt::format("refused for {}", history::get_name(answer.reason))

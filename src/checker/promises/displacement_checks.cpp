@@ -8,6 +8,7 @@
 #include "checker/promises/spare_backhaul.hpp"
 #include "checker/promises/spare_capacity.hpp"
 #include "checker/records/uplink_service.hpp"
+#include "core/timing.hpp"
 #include "history/enum_names.hpp"
 #include "radio/link_budget.hpp"
 
@@ -123,7 +124,7 @@ std::optional<Displacement> find_displacement(const UserTimeline& user, EpochSpa
   return displacement;
 }
 
-/// Whether radio loss, a fault or a takeover can have delayed the maps of `node` for `epoch`.
+/// Whether radio loss or a fault can have delayed the maps of `node` for `epoch`.
 bool has_map_fault(const UserTimeline& user, AccessNodeId node, Epoch epoch) {
   const RunContext& context = user.context;
   const TimeSpan recent = {get_epoch_start(std::max<Epoch>(0, epoch - fault_effect_epochs)),
@@ -132,17 +133,32 @@ bool has_map_fault(const UserTimeline& user, AccessNodeId node, Epoch epoch) {
     return start < recent.end && end > recent.start;
   };
   const TerminalHostId host = context.network.get_terminal_host(user.id);
-  // The successor gets no map until the longest grant of the previous instance has expired.
-  const auto is_handing_over = [&](const Tenure& tenure) {
-    return !tenure.duty.is_empty() && tenure.duty.end <= recent.end &&
-           epoch <= get_epoch(tenure.duty.end) + context.scenario.tunables.min_rate_grant_epochs;
-  };
   return !context.operating_times[to_index(node)].contains_span(recent) ||
          !context.connectivity.get_running_times(to_address(host)).contains_span(recent) ||
-         std::ranges::any_of(context.get_tenures(host), is_handing_over) ||
          std::ranges::any_of(context.scenario.relay, [&](const RelaySpec& relay) {
            return relay.radio_loss > 0 && is_recent(relay.start, relay.end);
          });
+}
+
+/// A successor gets no map until the longest grant of the previous instance has expired.
+bool is_taken_over(const UserTimeline& user, Epoch epoch) {
+  const RunContext& context = user.context;
+  return std::ranges::any_of(
+      context.get_tenures(context.network.get_terminal_host(user.id)), [&](const Tenure& tenure) {
+        return !tenure.duty.is_empty() && tenure.duty.end <= get_epoch_start(epoch) &&
+               epoch <=
+                   get_epoch(tenure.duty.end) + context.scenario.tunables.min_rate_grant_epochs;
+      });
+}
+
+/// The crash of a node without history is dated by the normal timeout of its links, so it can have
+/// been earlier by the rest of the extended one.
+bool precedes_undated_crash(const RunContext& context, AccessNodeId node, Epoch epoch) {
+  const std::optional<TimeSpan> dead =
+      context.connectivity.get_fault_times(to_address(node), "kill")
+          .find_next_span(get_epoch_start(epoch));
+  return dead && dead->start - get_epoch_start(epoch) <= extended_map_timeout - map_timeout &&
+         find_unrecorded_times(context, node).contains(dead->start);
 }
 
 /// Whether `node` or the user's host recorded a lag that can have delayed the maps for `epoch`.
@@ -228,6 +244,9 @@ std::optional<Exemption> find_exemption(const UserTimeline& user,
   for (const LostBeam& lost : displacement.lost_beams) {
     const bool is_map_late = lost.cause == OutageCause::missed_grant_map;
     if (is_map_late && has_map_fault(user, lost.beam.node, epoch)) return Exemption::delayed_map;
+    if (is_map_late && is_taken_over(user, epoch)) return Exemption::takeover_map;
+    if (is_map_late && precedes_undated_crash(user.context, lost.beam.node, epoch))
+      return Exemption::undated_crash;
     // A node that has just lost its gateways sends `no_gateway` instead of a renewal.
     if (lost.cause == OutageCause::gateway_loss) return Exemption::delayed_map;
     if (has_replacement_failed(user, lost, epoch)) return Exemption::failed_replacement;
@@ -277,7 +296,7 @@ class DisplacementCheck {
         return log.add_exemption(Exemption::preemption);
       }
       if (displacement.has_notice && lacks_backhaul(displacement, lost))
-        return log.add_exemption(Exemption::preemption);
+        return log.add_exemption(Exemption::backhaul_preemption);
       if (displacement.has_notice &&
           count_announced_units(displacement, lost.beam) + lost.unit_count > units_per_beam) {
         return log.add_exemption(Exemption::unobserved_preemption);
@@ -300,9 +319,15 @@ class DisplacementCheck {
 
   void check_overcommit(const Displacement& displacement, ViolationLog& log) {
     for (const LostBeam& lost : displacement.lost_beams) {
-      if (lost.is_immaterial) continue;
       const std::optional<NeededUnits> successor = find_later_arrival(displacement, lost);
-      if (!successor) continue;
+      if (!successor) {
+        if (has_reentry(displacement, lost)) log.add_exemption(Exemption::entry_hysteresis);
+        continue;
+      }
+      if (lost.is_immaterial) {
+        log.add_exemption(Exemption::immaterial_beam);
+        continue;
+      }
       // The earlier arrivals of a host without history can have filled the beam.
       if (context_.unobserved_epochs.contains(displacement.epochs.start))
         return log.add_exemption(Exemption::unrecorded_users);
@@ -410,6 +435,16 @@ class DisplacementCheck {
       sums.of_higher_rank += counts.of_higher_rank;
     }
     return sums.total <= units_per_beam ? sums.of_higher_rank : 0;
+  }
+
+  /// Whether units of `lost` went to a customer that only the hysteresis makes no later arrival.
+  bool has_reentry(const Displacement& displacement, const LostBeam& lost) {
+    return std::ranges::any_of(spare_.load_usage(lost.beam, displacement.epochs.start).get_rows(),
+                               [&](const NeededUnits& row) {
+                                 return row.is_reentry &&
+                                        row.rank.priority <= displacement.rank.priority &&
+                                        get_reuse_epochs(displacement).contains(row.epochs.start);
+                               });
   }
 
   /// Returns the first grant of a later arrival without which, and others like it, `lost` would

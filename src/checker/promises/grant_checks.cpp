@@ -157,10 +157,12 @@ void check_entitlement(const UserTimeline& user, const GrantRecord& grant, TimeS
   if (end_unit > units_per_beam ||
       grant.beam >= user.context.network.get_beam_count(grant.access_node)) {
     problem = "do not all exist";
-  } else if (!inherited_times.contains(grant.received) && !may_be_admitted(user, grant.received)) {
-    problem = "were granted to a user who was never admitted";
-  } else {
+  } else if (may_be_admitted(user, grant.received)) {
     return;
+  } else if (inherited_times.contains(grant.received)) {
+    return log.add_exemption(Exemption::inherited_grant);
+  } else {
+    problem = "were granted to a user who was never admitted";
   }
   log.add_violation(
       ViolationKind::overcommit,

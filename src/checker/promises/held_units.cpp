@@ -12,27 +12,6 @@ EpochSpan get_announced_epochs(const RunContext& context, const GrantRecord& gra
   return context.epochs.clip_to({grant.start_epoch, grant.end_epoch});
 }
 
-/// Returns the epochs from each loss of a link, true or perceived, to 2 s after the next working
-/// grant.
-EpochSet find_recovery_epochs(const UserTimeline& user, const std::vector<LinkDrop>& drops) {
-  EpochSet epochs;
-  const auto add_loss = [&](Time time) {
-    const Epoch epoch = get_epoch(time);
-    const Epoch working_epoch =
-        std::max(epoch, user.working.find_next_span(epoch).value_or(EpochSpan{}).start);
-    epochs.add_span({epoch, working_epoch + restore_timeout_epochs});
-  };
-  for (const LinkDrop& drop : drops) add_loss(drop.time);
-  for (const LinkRecord& link : user.records.links) {
-    using enum LinkEndReason;
-    if (link.end_reason == no_signal || link.end_reason == map_timeout ||
-        link.end_reason == no_gateway) {
-      add_loss(link.end);
-    }
-  }
-  return epochs;
-}
-
 void add_first_units(const UserTimeline& user, const std::vector<LinkDrop>& drops,
                      HeldUnitStore::Writer& writer) {
   const EpochSet recovery = find_recovery_epochs(user, drops);
@@ -112,6 +91,25 @@ void add_minimum_units(const UserTimeline& user, HeldUnitStore::Writer& writer) 
 }
 
 }  // namespace
+
+EpochSet find_recovery_epochs(const UserTimeline& user, const std::vector<LinkDrop>& drops) {
+  EpochSet epochs;
+  const auto add_loss = [&](Time time) {
+    const Epoch epoch = get_epoch(time);
+    const Epoch working_epoch =
+        std::max(epoch, user.working.find_next_span(epoch).value_or(EpochSpan{}).start);
+    epochs.add_span({epoch, working_epoch + restore_timeout_epochs});
+  };
+  for (const LinkDrop& drop : drops) add_loss(drop.time);
+  for (const LinkRecord& link : user.records.links) {
+    using enum LinkEndReason;
+    if (link.end_reason == no_signal || link.end_reason == map_timeout ||
+        link.end_reason == no_gateway) {
+      add_loss(link.end);
+    }
+  }
+  return epochs;
+}
 
 void add_held_units(const UserTimeline& user, const std::vector<LinkDrop>& drops,
                     HeldUnitStore::Writer& writer) {

@@ -23,6 +23,10 @@ struct HeldUnits {
 /// By access node and window. A row is in every window that it overlaps.
 using HeldUnitStore = SpilledRows<HeldUnits>;
 
+/// Returns the epochs from each loss of a link, true or perceived, to 2 s after the next working
+/// grant.
+EpochSet find_recovery_epochs(const UserTimeline& user, const std::vector<LinkDrop>& drops);
+
 void add_held_units(const UserTimeline& user, const std::vector<LinkDrop>& drops,
                     HeldUnitStore::Writer& writer);
 

@@ -120,8 +120,10 @@ class RowBuilder {
     const std::optional<EpochSpan> unserved = unserved_.find_span(epoch - 1);
     const EpochSpan recent = user_.context.epochs.clip_to(
         {(unserved ? unserved->start : epoch) - restore_timeout_epochs, epoch + 1});
-    if (const auto entry_epoch = find_entry_epoch(user_, row.beam, recent);
-        entry_epoch && !is_within_hysteresis(user_, row.rank.admission_epoch, *entry_epoch)) {
+    const std::optional<Epoch> entry_epoch = find_entry_epoch(user_, row.beam, recent);
+    row.is_reentry =
+        entry_epoch && is_within_hysteresis(user_, row.rank.admission_epoch, *entry_epoch);
+    if (entry_epoch && !row.is_reentry) {
       // Within a booking, the user has arrived when it booked.
       row.arrival_epoch =
           std::max(row.arrival_epoch,

@@ -26,6 +26,8 @@ struct NeededUnits {
   int added_count = 0;              ///< The increase over the epoch before `epochs`.
   /// The user had been served for at most 2 s between `arrival_epoch` and the increase.
   bool is_first_grant = false;
+  /// The user moved into the beam, but so little that it keeps its `arrival_epoch`.
+  bool is_reentry = false;
   /// A release or the channel ended these units, and not a withdrawal.
   bool is_freed_at_end = false;
   /// The map of `epochs.end` was sent before the user's release could arrive.

@@ -28,15 +28,13 @@ void append_exit_epochs(const RunContext& context, const VehiclePath& path,
   }
 }
 
-/// Returns the epochs in which the user entered a tile or a cell, or can have done so unobserved,
-/// and those in which a customer left a cell.
+/// Returns the epochs in which the user entered a tile or a cell, and those in which a customer
+/// left a cell.
 std::vector<Epoch> list_move_epochs(const UserTimeline& user) {
   const RunContext& context = user.context;
   std::vector<Epoch> epochs;
-  if (context.epochs.start > 0) epochs.push_back(context.epochs.start);
   const VehiclePath& path = user.channel.get_path();
   if (path.is_fixed()) return epochs;
-  epochs.push_back(context.epochs.end);
   for (const TileSpan& span : std::span(path.tile_spans).subspan(1))
     epochs.push_back(span.epochs.start);
   for (const AccessNodeId node : user.channel.find_candidates()) {
@@ -45,6 +43,16 @@ std::vector<Epoch> list_move_epochs(const UserTimeline& user) {
       epochs.push_back(covered.start);
   }
   if (context.world.is_external(user.id)) append_exit_epochs(context, path, epochs);
+  return epochs;
+}
+
+/// Returns the epochs in which the user can have moved without a record.
+std::vector<Epoch> list_unrecorded_move_epochs(const UserTimeline& user) {
+  const RunContext& context = user.context;
+  std::vector<Epoch> epochs;
+  if (context.epochs.start > 0) epochs.push_back(context.epochs.start);
+  if (user.channel.get_path().is_fixed()) return epochs;
+  epochs.push_back(context.epochs.end);
   // In a stored history, a vehicle can rank by the restart of its host.
   const NodeAddress host = to_address(context.network.get_terminal_host(user.id));
   for (const TimeSpan dead : context.connectivity.get_fault_times(host, "kill"))
@@ -75,20 +83,12 @@ bool is_position_unrecorded(const UserTimeline& user, Epoch epoch) {
          !get_duty_times(user.context.get_tenures(host)).contains(get_epoch_start(epoch));
 }
 
-bool is_epoch_of_move(const UserTimeline& user, const AdmissionRecord& row) {
+/// Whether `row` states the rank of a move in one of `move_epochs`.
+bool is_epoch_of_move(const UserTimeline& user, const AdmissionRecord& row,
+                      std::span<const Epoch> move_epochs) {
   const Epoch admission_epoch = row.admission_epoch;
-  if (admission_epoch > get_epoch(row.time) + review_epochs) return false;  // No move is known yet.
-  // The positions outside a window are unknown, so such a rank is not judged. So are those of a
-  // time in which the serving instance has no history.
-  if (!user.context.epochs.contains(admission_epoch)) return true;
-  if (is_position_unrecorded(user, admission_epoch)) return true;
-  // A deletion ends an itinerary before the move that it has announced.
-  if (user.context.world.is_external(user.id) && admission_epoch > get_epoch(row.time) &&
-      !user.admitted.contains(admission_epoch))
-    return true;
-  if (is_move_before_takeover(user, admission_epoch)) return true;
   const EpochSet reviewable = user.enforced & user.connected;
-  return std::ranges::any_of(list_move_epochs(user), [&](Epoch move_epoch) {
+  return std::ranges::any_of(move_epochs, [&](Epoch move_epoch) {
     if (row.reason != AdmissionReason::no_capacity)
       return std::abs(admission_epoch - move_epoch) <= move_lead_epochs;
     const std::optional<Epoch> review_start = reviewable.find_run(move_epoch, review_epochs);
@@ -97,61 +97,48 @@ bool is_epoch_of_move(const UserTimeline& user, const AdmissionRecord& row) {
   });
 }
 
-/// Whether the user ranks by a booking, by leaving one, or by the start of a host that cannot know
-/// when it left one.
-bool is_epoch_of_booking(const UserTimeline& user, const AdmissionRecord& row) {
+/// Whether `row` states the epoch of a booking, or one at most `delay_epochs` after leaving one.
+bool is_epoch_of_booking(const UserTimeline& user, const AdmissionRecord& row, Epoch delay_epochs) {
+  const Epoch rank_epoch = row.admission_epoch;
+  const Epoch last_epoch = get_epoch(row.time) + move_lead_epochs;
+  return rank_epoch <= last_epoch && user.bookings.has_started_booking(last_epoch) &&
+         (user.bookings.has_rank_epoch(rank_epoch) ||
+          user.bookings.is_ever_booked(rank_epoch - delay_epochs - move_lead_epochs, rank_epoch,
+                                       rank_epoch));
+}
+
+/// Neither a recorded move nor a booking has the epoch that `row` states.
+std::optional<Exemption> find_rank_exemption(const UserTimeline& user, const AdmissionRecord& row) {
   const Epoch rank_epoch = row.admission_epoch;
   const Epoch epoch = get_epoch(row.time);
-  if (!user.bookings.has_started_booking(epoch + move_lead_epochs) ||
-      rank_epoch > epoch + move_lead_epochs)
-    return false;
-  if (user.bookings.has_rank_epoch(rank_epoch) ||
-      user.bookings.is_ever_booked(rank_epoch - booking_review_epochs - move_lead_epochs,
-                                   rank_epoch, rank_epoch))
-    return true;
-  const RunContext& context = user.context;
-  const TerminalHostId host = context.network.get_terminal_host(user.id);
-  const auto is_recent = [&](Time start) {
-    return EpochSpan{epoch - review_epochs, epoch + 1}.contains(get_epoch(start));
-  };
-  const auto has_interruption = [&](std::string_view action) {
-    return std::ranges::any_of(context.connectivity.get_fault_times(to_address(host), action),
-                               [&](TimeSpan times) { return is_recent(times.end); });
-  };
-  return has_interruption("kill") || has_interruption("pause") ||
-         std::ranges::any_of(context.get_tenures(host), [&](const Tenure& tenure) {
-           return tenure.is_takeover && is_recent(tenure.times.start);
-         });
+  if (!user.context.epochs.contains(rank_epoch) || is_position_unrecorded(user, rank_epoch) ||
+      is_move_before_takeover(user, rank_epoch) ||
+      is_epoch_of_move(user, row, list_unrecorded_move_epochs(user)))
+    return Exemption::unrecorded_move;
+  // A deletion ends an itinerary before the move that it has announced.
+  if (user.context.world.is_external(user.id) && epoch < rank_epoch &&
+      rank_epoch <= epoch + move_lead_epochs && !user.admitted.contains(rank_epoch))
+    return Exemption::cancelled_move;
+  if (is_epoch_of_booking(user, row, booking_review_epochs)) return Exemption::late_booking_exit;
+  return std::nullopt;
 }
 
 }  // namespace
 
-bool follows_unrecorded_change(const UserTimeline& user, const AdmissionRecord& row) {
-  const auto has_gap = [&](const Tenure& tenure) {
-    if (!tenure.is_takeover || tenure.times.start > row.time) return false;
-    std::uint32_t recorded_sequence = 0;
-    std::uint32_t next_sequence = row.sequence;
-    for (const AdmissionRecord& other : user.records.admissions) {
-      if (other.time < tenure.times.start) {
-        recorded_sequence = std::max(recorded_sequence, other.sequence);
-      } else if (other.time < row.time) {
-        if (other.event == AdmissionEvent::admitted) return false;
-        next_sequence = std::min(next_sequence, other.sequence);
-      }
-    }
-    return next_sequence > recorded_sequence + 1;
-  };
-  return std::ranges::any_of(
-      user.context.get_tenures(user.context.network.get_terminal_host(user.id)), has_gap);
-}
-
 void check_ranks(const UserTimeline& user, ViolationLog& log) {
   for (const auto& [previous_epoch, row] : user.admission.demotions) {
-    if (follows_unrecorded_change(user, row)) continue;
     const Epoch epoch = get_epoch(row.time);
     const bool is_booked = user.bookings.is_always_booked(
         epoch - move_lead_epochs, epoch + move_lead_epochs, row.admission_epoch - 1);
-    if (!is_booked && (is_epoch_of_move(user, row) || is_epoch_of_booking(user, row))) continue;
+    // No move is known further ahead.
+    if (!is_booked && row.admission_epoch <= epoch + review_epochs) {
+      if (is_epoch_of_move(user, row, list_move_epochs(user)) || is_epoch_of_booking(user, row, 0))
+        continue;
+      if (const std::optional<Exemption> exemption = find_rank_exemption(user, row)) {
+        log.add_exemption(*exemption);
+        continue;
+      }
+    }
     log.add_violation(
         ViolationKind::lost_admission,
         {row.time, user.id, std::nullopt,

@@ -25,13 +25,15 @@ enum class ViolationKind : std::uint8_t {
   displaced_minimum,
   leaked_lease,
   unadopted_claim,
+  uncaused_suspension,
 };
 
 /// Indexed by `ViolationKind`.
-inline constexpr std::array<std::string_view, 12> violation_names = {
-    "double_grant",     "stale_term",        "version_regression", "lost_admission",
-    "unserved_minimum", "slow_restore",      "unanswered_request", "overcommit",
-    "link_limit",       "displaced_minimum", "leaked_lease",       "unadopted_claim"};
+inline constexpr std::array<std::string_view, 13> violation_names = {
+    "double_grant",       "stale_term",        "version_regression", "lost_admission",
+    "unserved_minimum",   "slow_restore",      "unanswered_request", "overcommit",
+    "link_limit",         "displaced_minimum", "leaked_lease",       "unadopted_claim",
+    "uncaused_suspension"};
 
 /// Why an event that would be a violation is not counted as one. docs/report.md defines these.
 enum class Exemption : std::uint8_t {
@@ -48,10 +50,20 @@ enum class Exemption : std::uint8_t {
   unrecorded_users,
   release_after_map,
   no_replica_path,
+  no_registry,
+  backhaul_preemption,
+  takeover_map,
+  undated_crash,
+  inherited_grant,
+  immaterial_beam,
+  entry_hysteresis,
+  unrecorded_move,
+  cancelled_move,
+  late_booking_exit,
 };
 
 /// Indexed by `Exemption`.
-inline constexpr std::array<std::string_view, 13> exemption_names = {"no_quorum",
+inline constexpr std::array<std::string_view, 23> exemption_names = {"no_quorum",
                                                                      "no_term",
                                                                      "no_valid_token",
                                                                      "idle_short_interruption",
@@ -63,7 +75,17 @@ inline constexpr std::array<std::string_view, 13> exemption_names = {"no_quorum"
                                                                      "cpu_late_map",
                                                                      "unrecorded_users",
                                                                      "release_after_map",
-                                                                     "no_replica_path"};
+                                                                     "no_replica_path",
+                                                                     "no_registry",
+                                                                     "backhaul_preemption",
+                                                                     "takeover_map",
+                                                                     "undated_crash",
+                                                                     "inherited_grant",
+                                                                     "immaterial_beam",
+                                                                     "entry_hysteresis",
+                                                                     "unrecorded_move",
+                                                                     "cancelled_move",
+                                                                     "late_booking_exit"};
 
 struct Violation {
   Time time{};

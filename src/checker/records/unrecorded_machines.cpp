@@ -17,21 +17,12 @@ struct LinkEvidence {
   TimeSet linked_times;
   /// From the last grant map of each link that ended for lack of maps or of a gateway.
   TimeSet silent_times;
-  TimeSet granted_times;
 
   void add_link(const LinkRecord& link) {
     const bool has_failed = link.end_reason == LinkEndReason::map_timeout ||
                             link.end_reason == LinkEndReason::no_gateway;
     linked_times.add_span({link.start, link.end});
     if (has_failed) silent_times.add_span({link.end - map_timeout, link.end + Duration(1)});
-  }
-
-  /// A link can have had `extended_map_timeout`. The last grants then end that much earlier.
-  Time find_last_map(Time silence_start) const {
-    const Time earlier = silence_start - (extended_map_timeout - map_timeout);
-    return granted_times.contains(earlier) && !granted_times.contains(silence_start)
-               ? earlier
-               : silence_start;
   }
 
   TimeSet get_running_times() const {
@@ -42,7 +33,7 @@ struct LinkEvidence {
           (silent_times & TimeSpan{linked.end - map_timeout, linked.end})
               .find_next_span(Time::min());
       const Time end = silence
-                           ? find_last_map(silent_times.find_span(silence->start)->start)
+                           ? silent_times.find_span(silence->start)->start
                            : std::min(linked.end, infinite_time - epoch_duration) + epoch_duration;
       times.add_span({linked.start, end});
     }
@@ -118,12 +109,6 @@ void narrow_outages(std::span<const FaultRecord> outages, RunHistory& history) {
     HistoryReader(file).visit_rows<LinkRecord>([&](const LinkRecord& link) {
       const auto entry = evidence_by_node.find(to_address(link.access_node));
       if (entry != evidence_by_node.end()) entry->second.add_link(link);
-    });
-    HistoryReader(file).visit_rows<GrantRecord>([&](const GrantRecord& grant) {
-      const auto entry = evidence_by_node.find(to_address(grant.access_node));
-      if (entry == evidence_by_node.end() || grant.units.unit_count == 0) return;
-      entry->second.granted_times.add_span(
-          {get_epoch_start(grant.start_epoch), get_epoch_start(grant.end_epoch)});
     });
   }
   std::vector<FaultRecord>& faults = history.summary.faults;

@@ -276,7 +276,7 @@ std::vector<PromiseVerdict> evaluate_promises(const Report& report) {
   return {
       evaluate_promise(report, "No unit is granted twice", {double_grant, stale_term}),
       evaluate_promise(report, "Admitted minimums survive",
-                       {lost_admission, unserved_minimum, displaced_minimum}),
+                       {lost_admission, unserved_minimum, displaced_minimum, uncaused_suspension}),
       evaluate_promise(report, "Grant versions only move forward", {version_regression}),
       evaluate_promise(report, "A working grant 2 s after a drop", {slow_restore, unadopted_claim}),
       evaluate_promise(report, "Explicit refusals, no overcommit",

@@ -1,0 +1,21 @@
+# Excuses that the verdict did not count
+
+The verdict says that it lists every exemption. A reading of the checker found a dozen rules that let an event pass without a name. Each was removed, or named and counted, with a planted violation just outside it.
+
+| Excuse | Decision | Planted test |
+|---|---|---|
+| A refusal or any lower rank after a takeover with a sequence gap | [Removed](bugs/forgotten-admission-passes-check.md) | `SequenceGapTest` |
+| Any rank of a booked customer within 5 s of a restart, pause or takeover | Removed | `TakeoverAfterABookingExcusesNoLowerRank` |
+| A rank up to 62 s after leaving a booking | `late_booking_exit`. A host tests a stationary terminal against a moving booking in steps of up to 60 s | `HostNoticesTheEndOfABookingWithinOneMinute` |
+| A rank without recorded positions | `unrecorded_move`. Nothing could decide it | `RankCanFallInAnEpochWhoseInstanceHasNoHistory` |
+| A future rank before a release | `cancelled_move`, for 2 s instead of 5 s | `RankOfAnAnnouncedMoveIsNotJudgedAfterAnEarlierRelease` |
+| The crash of a node without history was dated 0.96 s earlier | The date stays. `undated_crash` covers a grant that expires in that time, and no withdrawal | `WithdrawalBeforeAnUndatedCrashIsADisplacement` |
+| `commit_timeout` without the registry | `no_registry`. The answer is explicit, and admitting without the registry could oversell | `RegistryWaitTest` |
+| A later arrival on a beam that did not matter, or an evicted link | `immaterial_beam` | `LaterArrivalMayTakeUnitsThatWouldNotHaveServedTheMinimum` |
+| A customer within 100 m of its last entry | `entry_hysteresis`. A window's start still counts as an entry | `CustomerThatReturnsWithinTheHysteresisIsNoLaterArrival` |
+| Preemption for backhaul; a map lost at a takeover; a grant in its first second | `backhaul_preemption`, `takeover_map`, `inherited_grant` | `OnlyFullGatewaysExcuseAPreemption`, `TakeoverExcuseTest` |
+| `release_after_map` always assumes 45 ms | Kept, and counted as before. A beam with waiters has its map built that early | `UnitsAreNotSpareInAMapThatPrecededTheirRelease` |
+| A replica catches up only from the recorded leader | Kept as part of `no_quorum`, which needs several failures | `RestartedReplicaVotesOnlyAfterCatchingUp` |
+| The search waived counters before a CPU shortage too | Removed. Each period without a shortage is checked by itself | |
+
+`overcommit` still needs a full beam in the later arrival's first epoch. That is its definition: otherwise the arrival displaced nobody.
