@@ -89,4 +89,4 @@ A [CPU shortage](../docs/design.md#cpu-shortage) can break time limits. `simulat
 | Period | Counters |
 |---|---|
 | The whole run | `double_grant`, `stale_term`, `version_regression`, `link_limit`, `overcommit` and `lost_admission`. Also `unanswered_request`, unless a terminal host is starved, and `unserved_minimum`, `displaced_minimum` and `slow_restore` if only controllers are. A starved access node or gateway counts as paused |
-| From 3 s after the last shortage | All, as in any other run |
+| Before a shortage, and from 3 s after it | All, as in any other run |

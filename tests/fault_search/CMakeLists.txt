@@ -37,6 +37,10 @@ add_test(NAME fault_search.quick_seeds.uplink
   COMMAND fault_search --class uplink --seed 1 --count 40 --jobs 1)
 add_test(NAME fault_search.quick_seeds.payloads
   COMMAND fault_search --class payloads --seed 1 --count 20 --jobs 1)
+foreach(class IN ITEMS contracts contracts-single)
+  add_test(NAME fault_search.quick_seeds.${class}
+    COMMAND fault_search --class ${class} --seed 1 --count 15 --jobs 1)
+endforeach()
 # These once missed the shortened limits only.
 add_replay_tests(near_misses/*.toml --limit-percent 85)
 # Sanitizers make a run about ten times slower.

@@ -11,6 +11,7 @@
 #include "fault_search/backhaul_generator.hpp"
 #include "fault_search/booking_generator.hpp"
 #include "fault_search/clock_generator.hpp"
+#include "fault_search/contract_generator.hpp"
 #include "fault_search/cpu_load_generator.hpp"
 #include "fault_search/layout_generator.hpp"
 #include "fault_search/lowered_limits.hpp"
@@ -67,6 +68,9 @@ std::string generate_class_scenario(std::string_view class_name, std::uint64_t s
     return add_booked_routes(generate_realistic_scenario(seed, FaultMode::single, max_fault_count),
                              seed);
   }
+  if (class_name == "contracts") return generate_contract_scenario(seed, /*has_fault=*/false);
+  if (class_name == "contracts-single")
+    return generate_contract_scenario(seed, /*has_fault=*/max_fault_count > 0);
   if (class_name == "clocks") return generate_clock_scenario(seed, max_fault_count);
   if (class_name == "starved") return generate_starved_scenario(seed, max_fault_count);
   if (class_name == "dense") return generate_dense_scenario(seed, max_fault_count);
@@ -132,7 +136,7 @@ void add_options(CLI::App& app, Arguments& arguments) {
           ->check(CLI::IsMember({"small", "low-limits", "clocks", "no-fault", "single", "several",
                                  "starved", "dense", "backhaul", "backhaul-single", "payloads",
                                  "payloads-single", "payloads-uplink", "uplink", "uplink-single",
-                                 "bookings", "bookings-single"}));
+                                 "bookings", "bookings-single", "contracts", "contracts-single"}));
   app.add_option("--seed", arguments.first_seed, "First seed");
   CLI::Option* count_option =
       app.add_option("--count", arguments.seed_count, "Number of seeds per class")

@@ -5,8 +5,10 @@
 #include <set>
 
 #include "checker/checker.hpp"
+#include "checker/records/admission_history.hpp"
 #include "core/errors.hpp"
 #include "fault_search/lowered_limits.hpp"
+#include "history/history_reader.hpp"
 #include "simulator/simulator.hpp"
 
 namespace skylease::fault_search {
@@ -111,16 +113,34 @@ CheckResult check_promises(const Deployment& deployment, const RunHistory& histo
   return result;
 }
 
+/// Checks only `period` of `history`, in which no CPU is short.
+CheckResult check_period(const Deployment& deployment, RunHistory& history, int limit_percent,
+                         checker::TimeSpan period) {
+  const RunSummary summary = history.summary;
+  std::set<std::string> inapplicable_counters;
+  if (period.end < summary.end) {
+    // These describe the end of the run.
+    inapplicable_counters = {"unserved_after_healing", "leaderless_after_healing"};
+    history.summary.audited_regions.clear();
+  }
+  std::tie(history.summary.start, history.summary.end) = std::tie(period.start, period.end);
+  CheckResult result = check_promises(deployment, history, limit_percent, inapplicable_counters);
+  result.first_description.insert(0, fmt::format("without a CPU shortage from {:.3f} to {:.3f} s: ",
+                                                 to_seconds(period.start), to_seconds(period.end)));
+  history.summary = summary;
+  return result;
+}
+
 /// journal/cost-model.md states what a run with `slow_cpu` faults owes.
 CheckResult check_run(const Deployment& deployment, RunHistory& history, int limit_percent) {
   std::set<std::string> waived_counters = {"unadopted_claim", "leaked_lease",
                                            "interfered_grant_epochs", "unserved_after_healing",
                                            "leaderless_after_healing"};
   RunSummary summary = history.summary;
-  std::optional<Time> shortage_end;
+  checker::TimeSet shortages;
   for (FaultRecord& fault : summary.faults) {
     if (fault.action != "slow_cpu") continue;
-    shortage_end = std::max(shortage_end.value_or(fault.end), fault.end);
+    shortages.add_span({fault.start, std::min(fault.end, summary.end) + cpu_recovery_duration});
     const Role role = fault.node.value().role;
     // Restores need no controller.
     if (role != Role::controller)
@@ -128,18 +148,46 @@ CheckResult check_run(const Deployment& deployment, RunHistory& history, int lim
     if (role == Role::terminal_host) waived_counters.insert("unanswered_request");
     if (role == Role::access_node || role == Role::gateway) fault.action = "pause";
   }
-  if (!shortage_end) return check_promises(deployment, history, limit_percent);
+  if (shortages.is_empty()) return check_promises(deployment, history, limit_percent);
 
   std::swap(history.summary, summary);
   CheckResult result = check_promises(deployment, history, limit_percent, waived_counters);
   history.summary = summary;
-  if (!result.counters.empty() || *shortage_end >= summary.end - cpu_recovery_duration - 1s)
-    return result;
-  history.summary.start = *shortage_end + cpu_recovery_duration;
-  result = check_promises(deployment, history, limit_percent);
-  result.first_description.insert(0, "after the CPU shortage: ");
-  history.summary = summary;
+  if (!result.counters.empty()) return result;
+  for (const checker::TimeSpan period :
+       checker::TimeSet({summary.start, summary.end}) - shortages) {
+    if (period.get_length() <= 1s) continue;
+    CheckResult period_result = check_period(deployment, history, limit_percent, period);
+    if (!period_result.counters.empty()) return period_result;
+  }
   return result;
+}
+
+/// Admission control keeps room for the protected minimums without any one node.
+void check_protection(const RunHistory& history, CheckResult& result) {
+  constexpr Duration max_suspension = 2s;
+  std::map<UserId, std::vector<AdmissionRecord>> rows_by_user;
+  for (const RecordFile& file : history.files) {
+    HistoryReader(file).visit_rows<AdmissionRecord>(
+        [&](const AdmissionRecord& row) { rows_by_user[row.user].push_back(row); });
+  }
+  for (const auto& [user, rows] : rows_by_user) {
+    if (std::ranges::count(rows, AdmissionReason::unprotected, &AdmissionRecord::reason) > 0)
+      continue;
+    const checker::TimeSet suspended = checker::replay_admissions(rows).suspended_times;
+    for (const FaultRecord& fault : history.summary.faults) {
+      const std::optional<Time> start =
+          (suspended & checker::TimeSpan{fault.start, history.summary.end})
+              .find_run(fault.start, max_suspension + Duration(1));
+      if (!start) continue;
+      if (result.counters.empty()) {
+        result.first_description =
+            fmt::format("protected user {} is suspended for over 2 s from {:.3f} s", to_index(user),
+                        to_seconds(*start));
+      }
+      ++result.counters["suspended_after_failure"];
+    }
+  }
 }
 
 }  // namespace
@@ -160,6 +208,8 @@ CheckResult check_scenario(const ScenarioSource& source, int limit_percent) {
     if (check_run(deployment, simulation.history, percent).counters.empty()) break;
     result.highest_failed_percent = percent;
   }
+  if (source.toml.find(single_failure_line) != std::string::npos)
+    check_protection(simulation.history, result);
   return result;
 }
 

@@ -19,6 +19,9 @@ inline constexpr Duration cpu_recovery_duration = 3s;
 inline constexpr std::string_view policy_prefix = "# policy: ";
 /// With this comment line, computation takes virtual time also without a `slow_cpu` fault.
 inline constexpr std::string_view charged_work_line = "# charge work";
+/// A scenario with this comment line has one failure and no other cause of a shortage. It fails
+/// with `suspended_after_failure` if a protected minimum is suspended for over 2 s.
+inline constexpr std::string_view single_failure_line = "# single failure";
 
 struct ScenarioSource {
   std::string toml;
@@ -27,8 +30,8 @@ struct ScenarioSource {
 };
 
 struct CheckResult {
-  /// The nonzero violation counters, `unserved_after_healing`, `leaderless_after_healing` and
-  /// `node_exception`. Empty if the check passed.
+  /// The nonzero violation counters, `unserved_after_healing`, `leaderless_after_healing`,
+  /// `suspended_after_failure` and `node_exception`. Empty if the check passed.
   std::map<std::string, std::uint64_t> counters;
   std::string first_description;  ///< Of the earliest violation.
   std::string verdict;
