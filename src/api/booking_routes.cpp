@@ -43,14 +43,16 @@ std::uint64_t get_path_id(const RouteRequest& request) {
                               request.path_parameters.at("booking"), id_digit_count));
 }
 
-/// Returns an answer that can be an error.
-wire::HostAnswer query_registry(ClusterView& view, wire::BookingQuery query) {
+/// Returns an answer that can be an error. A change needs its `request`.
+wire::HostAnswer query_registry(ClusterView& view, wire::BookingQuery query,
+                                const HttpRequest* request = nullptr) {
   if (view.get_nodes(Role::api_agent).empty()) {
     throw HttpError(HttpStatus::conflict,
                     "the run has neither --customer-hosts nor a population with external = true");
   }
   wire::HostQuery host_query;
   *host_query.mutable_booking() = std::move(query);
+  if (request) set_arrival_instant(*request, host_query);
   try {
     return view.query_agent(host_query);
   } catch (const runtime::UnavailableError& error) {
@@ -213,7 +215,7 @@ HttpResponse send_change(ClusterView& view, const RouteRequest& request,
   change.set_idempotency_key(keyed_changes.front().idempotency_key());
   wire::BookingQuery query;
   *query.mutable_change() = change;
-  const wire::HostAnswer answer = query_registry(view, std::move(query));
+  const wire::HostAnswer answer = query_registry(view, std::move(query), &request);
   if (answer.error() != wire::HostAnswer::NONE)
     return make_json_response(describe_change_error(answer), get_error_status(answer));
   if (!change.has_booking())
@@ -244,6 +246,24 @@ wire::UserBooking find_booking(ClusterView& view, std::uint64_t id) {
   wire::BookingQuery query;
   query.set_get_booking(id);
   return read_registry(view, std::move(query)).bookings(0);
+}
+
+/// Gives the errors of the reads that precede a change, and of nothing else, `may_take_effect`.
+HttpResponse run_change_route(HttpResponse (*handler)(ClusterView&, const RouteRequest&),
+                              ClusterView& view, const RouteRequest& request) {
+  const auto make_unavailable_response = [](const std::exception& error) {
+    return make_json_response(
+        describe_change_error(customer::make_error(wire::HostAnswer::UNAVAILABLE, error.what())),
+        HttpStatus::unavailable);
+  };
+  try {
+    return handler(view, request);
+  } catch (const runtime::UnavailableError& error) {
+    return make_unavailable_response(error);
+  } catch (const HttpError& error) {
+    if (error.get_status() != HttpStatus::unavailable) throw;
+    return make_unavailable_response(error);
+  }
 }
 
 HttpResponse post_booking(ClusterView& view, const RouteRequest& request) {
@@ -323,11 +343,13 @@ void add_booking_routes(Router& router, ClusterView& view) {
   const RouteOptions change_options{.headers = {"idempotency-key"}};
   add_cached_route(router, "/v1/capacity", capacity_max_age, [&] { return get_capacity(view); });
   add_route("POST", "/v1/quotes", post_quote);
-  add_route("POST", "/v1/bookings", post_booking, change_options);
+  add_route("POST", "/v1/bookings", std::bind_front(run_change_route, post_booking),
+            change_options);
   add_route("GET", "/v1/bookings", list_bookings,
             {.query_parameters = {"user", "fleet", "limit", "first_id"}});
   add_route("GET", "/v1/bookings/{booking}", get_booking);
-  add_route("PUT", "/v1/bookings/{booking}", put_booking, change_options);
+  add_route("PUT", "/v1/bookings/{booking}", std::bind_front(run_change_route, put_booking),
+            change_options);
   add_route("DELETE", "/v1/bookings/{booking}", delete_booking, change_options);
 }
 

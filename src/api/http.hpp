@@ -44,6 +44,8 @@ struct HttpRequest {
   /// By lower-case name. The values of a repeated header are joined with commas.
   std::map<std::string, std::string, std::less<>> headers;
   std::string body;
+  /// When this machine received its last byte. The deadline of a change counts from then.
+  std::chrono::steady_clock::time_point arrival_instant = std::chrono::steady_clock::now();
 
   /// Returns an empty string if the header is absent.
   std::string get_header(std::string_view lower_case_name) const {

@@ -669,7 +669,7 @@ components:
       in: header
       description: >-
         Requests with the same key, method, path and body take effect once, on whichever machines
-        they arrive. The registry remembers the last 1,000,000 changes for 10 minutes
+        they arrive. The registry remembers each key for 10 minutes
       schema: {type: string, minLength: 1, maxLength: 255}
     Fleet: {name: fleet, in: query, schema: {type: string, minLength: 1}}
     FleetName: {name: fleet, in: path, required: true, schema: {type: string, minLength: 1}}

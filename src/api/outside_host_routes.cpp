@@ -12,9 +12,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-wire::HostAnswer commit_change(ClusterView& view, wire::TerminalChange change) {
+wire::HostAnswer commit_change(ClusterView& view, const HttpRequest& request,
+                               wire::TerminalChange change) {
   const auto result = std::make_shared<std::promise<wire::HostAnswer>>();
-  send_changes(view, {std::move(change)}, [result](std::vector<wire::HostAnswer> results) {
+  send_changes(view, request, {std::move(change)}, [result](std::vector<wire::HostAnswer> results) {
     result->set_value(std::move(results.front()));
   });
   return result->get_future().get();
@@ -50,7 +51,7 @@ HttpResponse enrol_host(ClusterView& view, const fs::path& directory, const Rout
     customers.set_end_user(network.get_end_user());
     change.mutable_position();
   }
-  const wire::HostAnswer result = commit_change(view, change);
+  const wire::HostAnswer result = commit_change(view, request, change);
   if (result.error() != wire::HostAnswer::NONE)
     return make_json_response(describe_change_error(result), get_error_status(result));
 

@@ -82,8 +82,12 @@ void set_idempotency_keys(const HttpRequest& request, std::vector<wire::Terminal
   }
 }
 
-void send_changes(ClusterView& view, std::vector<wire::TerminalChange> changes,
-                  ChangeHandler handler) {
+void set_arrival_instant(const HttpRequest& request, wire::HostQuery& query) {
+  query.set_arrival_instant_us(request.arrival_instant.time_since_epoch() / 1us);
+}
+
+void send_changes(ClusterView& view, const HttpRequest& http_request,
+                  std::vector<wire::TerminalChange> changes, ChangeHandler handler) {
   const World& world = view.get_deployment().world;
   const auto request = std::make_shared<PendingRequest>();
   request->results.resize(changes.size());
@@ -104,6 +108,7 @@ void send_changes(ClusterView& view, std::vector<wire::TerminalChange> changes,
     }
     if (indexes.size() == max_terminals_per_query ||
         (index + 1 == changes.size() && !indexes.empty())) {
+      set_arrival_instant(http_request, *query.mutable_host());
       send_query(view, request, std::exchange(query, {}), std::exchange(indexes, {}));
     }
   }

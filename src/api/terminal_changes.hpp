@@ -16,10 +16,13 @@ void reject_repetitions(const std::vector<wire::TerminalChange>& changes);
 /// that differ in method, path or body get different keys.
 void set_idempotency_keys(const HttpRequest& request, std::vector<wire::TerminalChange>& changes);
 
+/// Makes the API agent count the deadline of `query` from the arrival of `request`.
+void set_arrival_instant(const HttpRequest& request, wire::HostQuery& query);
+
 /// Has the registry apply each of `changes` independently, and returns at once. Calls `handler`
 /// once, on any thread. `view` must be valid until then.
-void send_changes(ClusterView& view, std::vector<wire::TerminalChange> changes,
-                  ChangeHandler handler);
+void send_changes(ClusterView& view, const HttpRequest& http_request,
+                  std::vector<wire::TerminalChange> changes, ChangeHandler handler);
 
 /// Returns the status of an `answer` that has an error.
 HttpStatus get_error_status(const wire::HostAnswer& answer);

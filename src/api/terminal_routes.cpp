@@ -270,7 +270,7 @@ struct ChangeRoute {
       try {
         Changes changes = read_changes(view.get_deployment(), request);
         set_idempotency_keys(request, changes);
-        send_changes(view, std::move(changes), [this, respond](auto results) {
+        send_changes(view, request, std::move(changes), [this, respond](auto results) {
           workers.post_task(
               [this, respond, results = std::move(results)] { respond(make_response(results)); });
         });

@@ -31,12 +31,14 @@ ApiAgent::ApiAgent(const Network& network, const NodeOptions& options, NodeConte
 
 ApiAgent::~ApiAgent() = default;
 
-void ApiAgent::handle_query(const wire::HostQuery& query, api_agent::AnswerHandler handler) {
+void ApiAgent::handle_query(const wire::HostQuery& query, api_agent::AnswerHandler handler,
+                            std::optional<Time> arrival_time) {
   ++components_->query_count;
+  const Time start = arrival_time ? *arrival_time : components_->endpoint.get_time();
   if (query.has_change_terminals())
-    return components_->changes.send_changes(query.change_terminals(), std::move(handler));
+    return components_->changes.send_changes(query.change_terminals(), start, std::move(handler));
   if (query.has_booking())
-    return components_->bookings.send_query(query.booking(), std::move(handler));
+    return components_->bookings.send_query(query.booking(), start, std::move(handler));
   components_->reader.read_terminals(query, std::move(handler));
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "core/node.hpp"
 #include "customer/host_queries.pb.h"
@@ -20,8 +21,10 @@ class ApiAgent : public Node {
   ApiAgent(const Network& network, const NodeOptions& options, NodeContext& context);
   ~ApiAgent() override;
 
-  /// Calls `handler` once, possibly from this call. Concurrent queries have no order.
-  void handle_query(const wire::HostQuery& query, std::function<void(wire::HostAnswer)> handler);
+  /// Calls `handler` once, possibly from this call. Concurrent queries have no order. The
+  /// deadline of a change counts from `arrival_time`, by this node's clock, or else from now.
+  void handle_query(const wire::HostQuery& query, std::function<void(wire::HostAnswer)> handler,
+                    std::optional<Time> arrival_time = std::nullopt);
   /// Sends a `SpecificationCall` to the registry's leader. `handler` gets an empty string if that
   /// fails, possibly from this call.
   void forward_specification_call(const std::string& call,

@@ -8,32 +8,45 @@ namespace {
 
 using wire::HostAnswer;
 
-/// No attempt starts later than this after a query has arrived.
+/// No attempt starts later than this after the HTTP request.
 constexpr Duration retry_timeout = 5s;
+/// No leader appends a change later. The forecast can take 5 s for the last attempt.
+constexpr Duration append_timeout = 10s;
 constexpr Duration answer_timeout = max_agent_answer_delay - 1s;
 constexpr Duration retry_interval = 25ms;
 
 }  // namespace
 
-void BookingSender::send_query(const wire::BookingQuery& query, AnswerHandler handler) {
-  Query& pending = queries_[++query_count_] = {{}, std::move(handler), context_.get_time()};
+void BookingSender::send_query(const wire::BookingQuery& query, Time start, AnswerHandler handler) {
+  Query& pending = queries_[++query_count_] = {{}, std::move(handler), start};
   wire::BookingQuery& copy = *pending.call.mutable_query()->mutable_booking() = query;
   if (copy.has_change() && copy.change().idempotency_key() == 0)
     copy.mutable_change()->set_idempotency_key(context_.draw_random() | 1);
-  if (queries_.size() == 1) next_timer_ = pending.start + retry_interval;
-  if (registry_.has_leader()) start_call(query_count_, pending);
+  if (queries_.size() == 1) next_timer_ = context_.get_time() + retry_interval;
+  if (registry_.has_leader() && context_.get_time() < start + retry_timeout)
+    start_call(query_count_, pending);
 }
 
 void BookingSender::start_call(std::uint64_t number, Query& query) {
   query.is_in_flight = true;
-  registry_.start_call(query.call.SerializeAsString(), [this, number](const auto& reply) {
+  wire::HostQuery& request = *query.call.mutable_query();
+  const bool is_change = request.booking().has_change();
+  request.clear_booking_deadline_us();
+  if (const auto deadline = registry_.to_leader_time(query.start + append_timeout);
+      deadline && is_change)
+    request.set_booking_deadline_us(deadline->count());
+  const auto handle_reply = [this, number](const auto& reply) {
     const auto entry = queries_.find(number);
     if (entry == queries_.end()) return;
     entry->second.is_in_flight = false;
-    if (auto answer = rpc::parse_reply<HostAnswer>(reply))
+    std::optional<HostAnswer> answer = rpc::parse_reply<HostAnswer>(reply);
+    if (answer && answer->error() != HostAnswer::EXPIRED)
       return finish_query(number, std::move(*answer));
-    entry->second.may_be_committed = true;
-  });
+    entry->second.may_be_committed |= !answer;
+  };
+  // A temporary error leaves no outcome under its key, so a second execution could succeed.
+  registry_.start_call(query.call.SerializeAsString(), handle_reply,
+                       is_change ? rpc::Execution::at_most_once : rpc::Execution::repeatable);
 }
 
 void BookingSender::finish_query(std::uint64_t number, HostAnswer answer) {

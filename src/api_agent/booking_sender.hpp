@@ -13,7 +13,8 @@ class BookingSender {
   BookingSender(NodeContext& context, rpc::LeaderClient& registry)
       : context_(context), registry_(registry) {}
 
-  void send_query(const wire::BookingQuery& query, AnswerHandler handler);
+  /// The deadlines count from `start`.
+  void send_query(const wire::BookingQuery& query, Time start, AnswerHandler handler);
   void handle_timer();
   Time get_next_timer() const { return queries_.empty() ? infinite_time : next_timer_; }
 

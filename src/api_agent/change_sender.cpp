@@ -12,7 +12,7 @@ namespace {
 
 using wire::HostAnswer;
 
-/// No attempt starts later than this after a change has arrived.
+/// No attempt starts, and no leader appends a change, later than this after its HTTP request.
 constexpr Duration retry_timeout = 5s;
 /// A leader that answers but does not commit, as with slow disks, is awaited for this long.
 constexpr Duration commit_timeout = 6s;
@@ -24,13 +24,14 @@ constexpr std::size_t max_call_count = 256;
 
 }  // namespace
 
-void ChangeSender::send_changes(const wire::TerminalBatch& batch, AnswerHandler handler) {
+void ChangeSender::send_changes(const wire::TerminalBatch& batch, Time start,
+                                AnswerHandler handler) {
   if (batch.changes().empty()) return handler({});
   const auto request =
       std::make_shared<Request>(Request{{}, batch.changes_size(), std::move(handler)});
   for (const wire::TerminalChange& change : batch.changes()) {
-    Change& pending = due_changes_.emplace_back(Change{
-        request, request->answer.add_results(), change, context_.get_time() + retry_timeout});
+    Change& pending = due_changes_.emplace_back(
+        Change{request, request->answer.add_results(), change, start + retry_timeout});
     if (change.idempotency_key() == 0)
       pending.change.set_idempotency_key(context_.draw_random() | 1);
   }
@@ -45,8 +46,11 @@ void ChangeSender::start_call(Time now) {
   Call& call = calls_[++call_count_] = {.deadline = now + commit_timeout};
   for (; !due_changes_.empty() && call.changes.size() < max_changes_per_call;
        due_changes_.pop_front()) {
-    *request.mutable_query()->mutable_change_terminals()->add_changes() =
-        due_changes_.front().change;
+    wire::TerminalBatch& batch = *request.mutable_query()->mutable_change_terminals();
+    *batch.add_changes() = due_changes_.front().change;
+    if (const std::optional<Time> deadline =
+            registry_.to_leader_time(due_changes_.front().deadline))
+      batch.add_deadlines_us(deadline->count());
     call.changes.push_back(std::move(due_changes_.front()));
   }
   std::vector<std::uint32_t> users;
@@ -55,7 +59,7 @@ void ChangeSender::start_call(Time now) {
       users.push_back(change.user());
   }
   call.live_states = {network_, hosts_, users};
-  // An error leaves no outcome under its idempotency key, so a second execution could succeed.
+  // A temporary error leaves no outcome under its key, so a second execution could succeed.
   registry_.start_call(
       request.SerializeAsString(),
       [this, number = call_count_](const auto& reply) {
@@ -82,9 +86,13 @@ void ChangeSender::handle_reply(std::uint64_t call_number, std::optional<HostAns
   std::vector<wire::UserSnapshot*> repeated_creations;
   for (std::size_t index = 0; index < changes.size(); ++index) {
     Change& change = changes[index];
-    HostAnswer& result = *change.result =
-        std::move(*answer->mutable_results(static_cast<int>(index)));
-    if (result.error() == HostAnswer::THROTTLED || result.error() == HostAnswer::UNAVAILABLE) {
+    HostAnswer& attempt = *answer->mutable_results(static_cast<int>(index));
+    const bool has_expired = attempt.error() == HostAnswer::EXPIRED;
+    HostAnswer& result = *change.result;
+    // The error of the previous attempt tells why the time has run out.
+    if (!has_expired) result = std::move(attempt);
+    if (has_expired || result.error() == HostAnswer::THROTTLED ||
+        result.error() == HostAnswer::UNAVAILABLE) {
       retry_change(std::move(change), now + retry_interval);
     } else if (result.snapshots().empty() ||
                (change.change.has_creation() &&

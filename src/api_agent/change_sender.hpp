@@ -17,7 +17,8 @@ class ChangeSender {
                HostClient& hosts)
       : network_(network), context_(context), registry_(registry), hosts_(hosts) {}
 
-  void send_changes(const wire::TerminalBatch& batch, AnswerHandler handler);
+  /// The deadlines count from `start`.
+  void send_changes(const wire::TerminalBatch& batch, Time start, AnswerHandler handler);
   void handle_timer();
   Time get_next_timer() const;
 

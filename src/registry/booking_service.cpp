@@ -57,7 +57,8 @@ void append_booking(std::uint32_t user, const wire::Booking& booking, HostAnswer
 
 }  // namespace
 
-bool BookingService::handle_query(const rpc::Ticket& ticket, const wire::BookingQuery& query) {
+bool BookingService::handle_query(const rpc::Ticket& ticket, const wire::HostQuery& host_query) {
+  const wire::BookingQuery& query = host_query.booking();
   if (query.has_get_booking() || query.has_list_bookings()) {
     feed_.wait_until_confirmed([=, this] {
       send_when_visible(ticket, query.has_get_booking() ? read_booking(query.get_booking())
@@ -79,6 +80,8 @@ bool BookingService::handle_query(const rpc::Ticket& ticket, const wire::Booking
   }
   requests_.push_back({ticket, query, environment_.get_time() + decision_timeout, ++last_serial_,
                        /*is_started=*/!query.has_change()});
+  if (host_query.has_booking_deadline_us())
+    requests_.back().append_deadline = Time(host_query.booking_deadline_us());
   return true;
 }
 
@@ -119,25 +122,31 @@ bool BookingService::try_start_change(Request& request) {
         make_error(HostAnswer::UNAVAILABLE,
                    fmt::format("the registry has not imported user {} yet", change.user())));
   }
-  if (!row || row->is_deleted())
-    return answer_when_confirmed(describe_outcome(change, {Outcome::Kind::absent, user}));
+  if (!row || row->is_deleted()) {
+    commit_error(request, describe_outcome(change, {Outcome::Kind::absent, user}));
+    return false;
+  }
   // The `Radio` of such a host decides its entry epochs, so the booked rank would not apply.
   if (environment_.is_on_outside_host(change.user())) {
     return answer_when_confirmed(
         make_error(HostAnswer::CONFLICT, "a terminal of an outside host cannot have bookings"));
   }
-  const Epoch epoch = get_epoch(environment_.get_time());
+  // The change removes the user's ended bookings.
+  if (!environment_.cluster_clock.is_confirmed()) return true;
+  const Epoch epoch = environment_.get_cluster_epoch();
   if (!exists && std::ranges::count_if(row->booking_list().bookings(), [&](const auto& booking) {
                    return epoch < customer::get_epochs(booking.itinerary()).end;
                  }) >= customer::max_bookings_per_terminal) {
-    return answer_when_confirmed(
+    commit_error(
+        request,
         make_error(HostAnswer::CONFLICT,
                    fmt::format("user {} has {} bookings that have not ended, which is the limit",
                                change.user(), customer::max_bookings_per_terminal)));
+    return false;
   }
   busy_users_.insert(user);
   request.is_started = true;
-  if (!change.has_booking()) commit_change(request.ticket, change, nullptr);
+  if (!change.has_booking()) commit_change(request, change, nullptr);
   return change.has_booking();
 }
 
@@ -188,7 +197,7 @@ void BookingService::finish_batch(BookingBatch& batch) {
       continue;
     }
     if (query.has_change()) {
-      commit_change(request->ticket, query.change(), answer->quote().fits() ? nullptr : &*answer);
+      commit_change(*request, query.change(), answer->quote().fits() ? nullptr : &*answer);
     } else {
       HostAnswer reply;
       *reply.mutable_booking() = *answer;
@@ -198,7 +207,21 @@ void BookingService::finish_batch(BookingBatch& batch) {
   }
 }
 
-void BookingService::commit_change(const rpc::Ticket& ticket, const wire::BookingChange& change,
+void BookingService::commit_error(const Request& request, const HostAnswer& error) {
+  const wire::BookingChange& change = request.query.change();
+  wire::RegistryOperation operation;
+  operation.mutable_booking()->set_is_refused(true);
+  operation.mutable_booking()->mutable_change()->set_idempotency_key(change.idempotency_key());
+  operation.mutable_booking()->mutable_change()->set_user(change.user());
+  const auto handle_outcome = [=, this, ticket = request.ticket](Outcome outcome) {
+    const bool is_error =
+        outcome.kind != Outcome::Kind::applied && outcome.kind != Outcome::Kind::expired;
+    send_when_visible(ticket, is_error ? error : describe_outcome(change, outcome));
+  };
+  proposals_.propose_operation(std::move(operation), handle_outcome, request.append_deadline);
+}
+
+void BookingService::commit_change(const Request& request, const wire::BookingChange& change,
                                    const wire::BookingAnswer* refusal) {
   wire::RegistryOperation operation;
   *operation.mutable_booking()->mutable_change() = change;
@@ -210,21 +233,25 @@ void BookingService::commit_change(const rpc::Ticket& ticket, const wire::Bookin
   } else if (!change.has_booking()) {
     answer = read_booking(change.id());
   }
-  proposals_.propose_operation(std::move(operation), [=, this](Outcome outcome) {
+  const Outcome::Kind expected_kind = refusal ? Outcome::Kind::refused : Outcome::Kind::applied;
+  const auto handle_outcome = [=, this, ticket = request.ticket](Outcome outcome) {
     busy_users_.erase(to_id<UserId>(change.user()));
     changed_users_.insert(to_id<UserId>(change.user()));
-    const bool has_answer = answer.has_booking() && outcome.kind != Outcome::Kind::deleted;
+    const bool has_answer = answer.has_booking() && outcome.kind == expected_kind;
     send_when_visible(ticket, has_answer ? answer : describe_outcome(change, outcome));
-  });
+  };
+  proposals_.propose_operation(std::move(operation), handle_outcome, request.append_deadline);
 }
 
 HostAnswer BookingService::describe_outcome(const wire::BookingChange& change,
                                             Outcome outcome) const {
   if (outcome.kind == Outcome::Kind::applied)
     return change.has_booking() ? read_booking(customer::get_booking_id(change)) : HostAnswer();
+  if (outcome.kind == Outcome::Kind::expired) return make_error(HostAnswer::EXPIRED, {});
   if (outcome.kind == Outcome::Kind::refused) {
     return make_error(HostAnswer::CONFLICT,
-                      "the first attempt of this request was refused; a quote tells why");
+                      "the first attempt of this request was refused; a quote, or the request with "
+                      "a new key, tells why");
   }
   return make_error(HostAnswer::NOT_FOUND,
                     fmt::format("the terminal of user {} does not exist, or was deleted",

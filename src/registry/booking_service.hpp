@@ -15,8 +15,8 @@ class BookingService {
   BookingService(const Environment& environment, ProposalQueue& proposals, HostFeed& feed)
       : environment_(environment), proposals_(proposals), feed_(feed) {}
 
-  /// Returns false if `query` is invalid.
-  bool handle_query(const rpc::Ticket& ticket, const wire::BookingQuery& query);
+  /// Returns false if the `booking` of `host_query` is invalid.
+  bool handle_query(const rpc::Ticket& ticket, const wire::HostQuery& host_query);
   void handle_row(const wire::Customer& row);
   void handle_timer();
 
@@ -34,13 +34,17 @@ class BookingService {
     bool is_started = false;  ///< It needs the forecast, and is not behind another of its user.
     std::shared_ptr<ItineraryTest> test = std::make_shared<ItineraryTest>();
     bool is_in_task = false;
+    Time append_deadline = infinite_time;  ///< Of a change.
   };
 
   /// Returns false if the request is finished, or needs only its commit.
   bool try_start_change(Request& request);
   /// `refusal` is null unless the forecast has refused the change.
-  void commit_change(const rpc::Ticket& ticket, const wire::BookingChange& change,
+  void commit_change(const Request& request, const wire::BookingChange& change,
                      const wire::BookingAnswer* refusal);
+  /// Answers with a final `error` once that is committed under the change's key, so that no other
+  /// attempt can succeed later.
+  void commit_error(const Request& request, const wire::HostAnswer& error);
   wire::HostAnswer describe_outcome(const wire::BookingChange& change, Outcome outcome) const;
   wire::HostAnswer read_booking(std::uint64_t id) const;
   wire::HostAnswer list_bookings(const wire::BookingListing& listing) const;

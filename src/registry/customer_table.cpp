@@ -13,6 +13,8 @@ namespace {
 using Kind = Outcome::Kind;
 
 constexpr int rows_per_snapshot_step = 4096;
+/// An encoded outcome has up to 24 bytes.
+constexpr std::size_t min_outcome_bytes = 14;
 
 template <typename Message>
 Message decode_message(std::string_view bytes) {
@@ -51,6 +53,7 @@ void CustomerTable::apply_entry(std::string_view bytes, const OutcomeObserver& o
       return released.second <= entry.visible_revision();
     });
   }
+  outcomes_.set_time(Time(entry.time_us()), entry.time_source());
   for (const wire::RegistryOperation& operation : entry.operations())
     observer(operation, apply_operation(operation, Time(entry.time_us())));
 }
@@ -79,16 +82,28 @@ const CustomerTable::Feed& CustomerTable::get_feed(TerminalHostId host) const {
   return found == feeds_.end() ? empty_feed : found->second;
 }
 
+std::optional<std::uint64_t> CustomerTable::read_feed(TerminalHostId host, std::uint64_t revision,
+                                                      int max_count, EncodedRows& rows) const {
+  const Feed& feed = get_feed(host);
+  std::size_t byte_count = 0;
+  for (auto next = feed.upper_bound(revision); next != feed.end(); ++next) {
+    if (rows.size() == max_count || byte_count >= max_feed_bytes) return revision;
+    byte_count += rows.Add()->assign(rows_.get_encoded_row(next->second)).size();
+    revision = next->first;
+  }
+  return std::nullopt;
+}
+
 const wire::IdentifierRange* CustomerTable::find_range(std::uint32_t user) const {
   const auto next = ranges_.upper_bound(user);
   if (next == ranges_.begin() || user >= std::prev(next)->second.end_user()) return nullptr;
   return &std::prev(next)->second;
 }
 
-Outcome CustomerTable::apply_keyed_operation(std::uint64_t key, Time time, const auto& apply) {
+Outcome CustomerTable::apply_keyed_operation(std::uint64_t key, const auto& apply) {
   if (const std::optional<Outcome> earlier = outcomes_.find_outcome(key)) return *earlier;
   const Outcome outcome = apply();
-  if (outcome.kind != Kind::blocked) outcomes_.add_outcome(key, time, outcome);
+  if (outcome.kind != Kind::blocked) outcomes_.add_outcome(key, outcome);
   return outcome;
 }
 
@@ -98,11 +113,11 @@ Outcome CustomerTable::apply_operation(const wire::RegistryOperation& operation,
     case wire::RegistryOperation::kItineraryChange: {
       const wire::ChangeOperation& change =
           operation.has_change() ? operation.change() : operation.itinerary_change();
-      return apply_keyed_operation(change.change().idempotency_key(), time,
+      return apply_keyed_operation(change.change().idempotency_key(),
                                    [&] { return apply_change(change, time); });
     }
     case wire::RegistryOperation::kBooking:
-      return apply_keyed_operation(operation.booking().change().idempotency_key(), time,
+      return apply_keyed_operation(operation.booking().change().idempotency_key(),
                                    [&] { return apply_booking(operation.booking(), time); });
     case wire::RegistryOperation::kDecision:
       apply_decision(operation.decision());
@@ -279,6 +294,10 @@ void CustomerTable::store_row(const wire::Customer& row, std::uint64_t previous_
   }
 }
 
+std::size_t CustomerTable::estimate_snapshot_bytes() const {
+  return rows_.get_byte_count() + min_outcome_bytes * outcomes_.size();
+}
+
 bool CustomerTable::continue_snapshot() {
   wire::RegistrySnapshot part;
   for (const auto& [host, feed] : feeds_) {
@@ -289,14 +308,13 @@ bool CustomerTable::continue_snapshot() {
       revision = next->first;
     }
   }
+  const bool are_few_left = outcomes_.continue_encoding(*part.mutable_outcomes()) &&
+                            part.rows_size() < rows_per_snapshot_step;
   // Growing the string step by step would copy all of it in one of them.
-  if (partial_snapshot_.empty() && part.rows_size() == rows_per_snapshot_step) {
-    std::size_t row_count = 0;
-    for (const auto& [host, feed] : feeds_) row_count += feed.size();
-    partial_snapshot_.reserve(2 * part.ByteSizeLong() * (row_count / rows_per_snapshot_step + 1));
-  }
+  if (partial_snapshot_.empty() && !are_few_left)
+    partial_snapshot_.reserve(2 * estimate_snapshot_bytes());
   part.AppendToString(&partial_snapshot_);
-  return part.rows_size() < rows_per_snapshot_step;
+  return are_few_left;
 }
 
 std::string CustomerTable::finish_snapshot() {
@@ -311,7 +329,7 @@ std::string CustomerTable::finish_snapshot() {
     end.set_revision(revision);
   }
   *remainder.add_term_ends() = cursor_;
-  *remainder.mutable_outcomes() = outcomes_.encode_outcomes();
+  outcomes_.finish_encoding(*remainder.mutable_outcomes());
   for (const auto& [host, assignment] : assignments_) {
     wire::HostAssignment& entry = *remainder.add_assignments();
     entry.set_host(to_index(host));

@@ -14,6 +14,10 @@ inline constexpr std::uint32_t log_format_version = 1;
 /// Of the entries and snapshots with fields that a program of version 1 would silently ignore.
 inline constexpr std::uint32_t extended_format_version = 2;
 
+/// The rows of one message to a terminal host exceed this by at most one row. A row with bookings
+/// can have 9 kB.
+inline constexpr std::size_t max_feed_bytes = 640 << 10;
+
 /// Returns the lowest version of an entry that has `operation`.
 std::uint32_t get_required_version(const wire::RegistryOperation& operation);
 
@@ -22,6 +26,7 @@ class CustomerTable {
  public:
   /// A host's users by the revision of their rows.
   using Feed = std::map<std::uint64_t, UserId>;
+  using EncodedRows = google::protobuf::RepeatedPtrField<std::string>;
   using RangeMap = std::map<std::uint32_t, wire::IdentifierRange>;
   using RowObserver = std::function<void(const wire::Customer&)>;
   using OutcomeObserver = std::function<void(const wire::RegistryOperation&, Outcome)>;
@@ -39,6 +44,10 @@ class CustomerTable {
   /// False for a cursor from a history that `recover` or `restore` has discarded.
   bool contains_cursor(const wire::FeedCursor& cursor) const;
   const Feed& get_feed(TerminalHostId host) const;
+  /// Appends the rows of `host` after `revision` to `rows`, as far as `max_count` and
+  /// `max_feed_bytes` allow. Returns the revision of the last one if further rows follow.
+  std::optional<std::uint64_t> read_feed(TerminalHostId host, std::uint64_t revision, int max_count,
+                                         EncodedRows& rows) const;
   const RangeMap& get_ranges() const { return ranges_; }
   /// Returns null unless `user` is in an open range.
   const wire::IdentifierRange* find_range(std::uint32_t user) const;
@@ -50,6 +59,7 @@ class CustomerTable {
     return outcomes_.find_outcome(key);
   }
   bool contains_key(std::uint64_t key) const { return outcomes_.find_outcome(key).has_value(); }
+  const OutcomeCache& get_outcomes() const { return outcomes_; }
   Assignment get_assignment(TerminalHostId host) const {
     return assignments_.contains(host) ? assignments_.at(host) : 0;
   }
@@ -57,7 +67,9 @@ class CustomerTable {
   std::uint32_t get_min_generation() const;
   bool is_new_cluster() const { return is_new_cluster_; }
 
-  /// Encodes a few more rows, and returns true if few remain.
+  /// Returns about the size of a snapshot, or less.
+  std::size_t estimate_snapshot_bytes() const;
+  /// Encodes a few more rows and outcomes, and returns true if few remain.
   bool continue_snapshot();
   std::string finish_snapshot();
   /// Requires an empty table. Does not call the row observer. Returns the decoded snapshot, which
@@ -69,7 +81,7 @@ class CustomerTable {
   Outcome apply_operation(const wire::RegistryOperation& operation, Time time);
   Outcome apply_change(const wire::ChangeOperation& operation, Time time);
   Outcome find_target(const wire::ChangeOperation& operation, wire::Customer& row) const;
-  Outcome apply_keyed_operation(std::uint64_t key, Time time, const auto& apply);
+  Outcome apply_keyed_operation(std::uint64_t key, const auto& apply);
   Outcome apply_booking(const wire::BookingOperation& operation, Time time);
   void index_bookings(const wire::Customer& row);
   void apply_decision(const wire::DecisionOperation& operation);

@@ -3,6 +3,7 @@
 
 #include "raft/replica.hpp"
 #include "registry/charge_table.hpp"
+#include "registry/cluster_clock.hpp"
 #include "registry/customer_table.hpp"
 #include "registry/unacknowledged_changes.hpp"
 #include "rpc/endpoint.hpp"
@@ -17,6 +18,7 @@ namespace skylease::registry {
 struct Environment {
   const Network& network;
   NodeContext& context;
+  ClusterClock& cluster_clock;
   raft::Replica& replica;
   rpc::Endpoint& endpoint;
   const CustomerTable& table;
@@ -28,7 +30,9 @@ struct Environment {
   std::shared_ptr<const RouteTable> routes;  ///< Null if no population has `book_route`.
   std::uint64_t loaded_layout_version = 0;   ///< Of `network`, as far as the launcher has said.
 
+  /// Reads this node's clock, which is only for durations.
   Time get_time() const { return context.get_time(); }
+  Epoch get_cluster_epoch() const { return get_epoch(cluster_clock.get_time()); }
   bool is_on_outside_host(std::uint32_t user) const {
     const wire::IdentifierRange* const range = table.find_range(user);
     const auto first_row = range ? find_row(to_id<UserId>(range->first_user())) : std::nullopt;
@@ -38,7 +42,7 @@ struct Environment {
     return table.get_rows().find_row(user);
   }
   RegionId get_tile_region(TileId tile) const {
-    return network.get_tile_region(tile, get_epoch(get_time()));
+    return network.get_tile_region(tile, get_cluster_epoch());
   }
 };
 

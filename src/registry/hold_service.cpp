@@ -72,6 +72,7 @@ bool HoldService::handle_call(const rpc::Ticket& ticket, const std::string& requ
                                call.registry_term() == term && call.number() >= session.next_number;
   if (!is_continuation) environment_.endpoint.send_reply(ticket, reply.SerializeAsString());
   if (!is_continuation && reply.registry_term() == 0) return true;
+  environment_.cluster_clock.observe_epoch(call.epoch());
   epoch_offset_ = call.epoch() - get_epoch(environment_.get_time());
   session.waiting_calls.try_emplace(call.number(), Call{ticket, std::move(*report)});
   return true;

@@ -1,13 +1,19 @@
 #include "registry/host_feed.hpp"
 
+#include "customer/feed_limits.hpp"
+
 namespace skylease::registry {
 namespace {
 
-constexpr int max_rows_per_page = 1000;
+static_assert(2 * max_feed_bytes <= rpc::max_message_bytes);
+
 constexpr Duration confirmation_interval = 100ms;
 constexpr Duration host_silence_timeout = 1s;
 /// The more a host is overloaded, the later it polls, so its report outlasts a silence of seconds.
 constexpr Duration overload_report_lifetime = 5s;
+/// An overload that lasts this long shows a lack of CPU time, and not a burst. One timely poll
+/// would release all waiting changes at once, so the host counts as overloaded for as long again.
+constexpr Duration min_sustained_overload = 1s;
 
 template <typename Actions>
 void run_due_actions(Actions& actions, std::uint64_t limit) {
@@ -35,13 +41,22 @@ bool HostFeed::handle_poll(const rpc::Ticket& ticket, const wire::FeedPoll& poll
   }
   started_assignments_[id] = std::max(started_assignments_[id], poll.started_assignment());
   Host& host = hosts_[ticket.caller];
-  if (environment_.get_time() >= host.poll_time + host_silence_timeout) host.ready_time.reset();
+  if (poll.is_catching_up() || environment_.get_time() >= host.poll_time + host_silence_timeout)
+    host.ready_time.reset();
   if (host.ticket) environment_.endpoint.reject_call(*host.ticket);
   host.ticket = ticket;
   host.poll_time = environment_.get_time();
+  if (!poll.is_catching_up()) host.active_time = host.poll_time;
+  host.max_row_count = static_cast<int>(std::clamp<std::uint32_t>(
+      poll.max_row_count(), customer::min_page_row_count, customer::max_page_row_count));
   host.is_standby = poll.is_standby();
   host.is_draining = poll.is_draining();
+  if (poll.is_overloaded() && !host.is_overloaded) host.overload_start = host.poll_time;
   host.is_overloaded = poll.is_overloaded();
+  if (const Duration duration = host.poll_time - host.overload_start;
+      host.is_overloaded && duration >= min_sustained_overload) {
+    host.recovery_end = host.poll_time + std::min(duration, overload_report_lifetime);
+  }
   host.is_cache_damaged = poll.is_cache_damaged();
   host.cursor =
       environment_.table.contains_cursor(poll.cursor()) ? poll.cursor() : wire::FeedCursor();
@@ -100,8 +115,10 @@ bool HostFeed::is_responsive(TerminalHostId host) const {
 
 bool HostFeed::is_overloaded(TerminalHostId host) const {
   const auto found = hosts_.find(get_assigned_instance(host));
-  return found != hosts_.end() && found->second.is_overloaded &&
-         environment_.get_time() < found->second.poll_time + overload_report_lifetime;
+  if (found == hosts_.end()) return false;
+  const Host& state = found->second;
+  return environment_.get_time() <
+         (state.is_overloaded ? state.poll_time + overload_report_lifetime : state.recovery_end);
 }
 
 InstanceStatus HostFeed::get_instance_status(NodeAddress instance) const {
@@ -111,8 +128,14 @@ InstanceStatus HostFeed::get_instance_status(NodeAddress instance) const {
   if (found == hosts_.end()) return {.silence = now - start_time_};
   const Host& host = found->second;
   const bool is_ready = host.ready_time && now < host.poll_time + host_silence_timeout;
-  return {now - host.poll_time, is_ready ? host.poll_time - *host.ready_time : Duration::zero(),
-          host.is_draining};
+  return {now - host.active_time.value_or(start_time_),
+          is_ready ? host.poll_time - *host.ready_time : Duration::zero(), host.is_draining};
+}
+
+void HostFeed::handle_row(const wire::Customer& row) {
+  const auto user = to_id<UserId>(row.user());
+  throttle_.handle_row(environment_.network.get_terminal_host(user),
+                       environment_.table.get_rows().get_encoded_row(user).size());
 }
 
 void HostFeed::wait_until_visible(std::function<void()> action) {
@@ -135,10 +158,9 @@ void HostFeed::update_confirmation(Time now) {
 void HostFeed::answer_poll(TerminalHostId id, Host& host, Time now) {
   const CustomerTable& table = environment_.table;
   const CustomerTable::Feed& feed = table.get_feed(id);
-  auto next = feed.upper_bound(host.cursor.revision());
   const bool may_grant_lease =
       !host.is_standby && confirmed_time_ >= host.poll_time - customer::max_confirmation_age;
-  const bool needs_immediate_reply = next != feed.end() ||
+  const bool needs_immediate_reply = feed.upper_bound(host.cursor.revision()) != feed.end() ||
                                      (may_grant_lease && host.lease_end <= now) ||
                                      host.sent_assignment != table.get_assignment(id);
   if (now < host.poll_time + customer::max_poll_wait && !(host.has_ranges && needs_immediate_reply))
@@ -147,14 +169,14 @@ void HostFeed::answer_poll(TerminalHostId id, Host& host, Time now) {
   wire::FeedPage page;
   if (host.has_ranges) {
     *page.mutable_cursor() = table.get_cursor();
-    // A row with bookings can have several kilobytes.
-    for (std::size_t byte_count = 0; next != feed.end() && page.rows_size() < max_rows_per_page &&
-                                     byte_count < rpc::max_message_bytes / 2;
-         ++next) {
-      byte_count += page.add_rows()->assign(table.get_rows().get_encoded_row(next->second)).size();
-    }
-    page.set_is_complete(next == feed.end());
-    if (!page.is_complete()) page.mutable_cursor()->set_revision(std::prev(next)->first);
+    const std::optional<std::uint64_t> last_revision =
+        table.read_feed(id, host.cursor.revision(), host.max_row_count, *page.mutable_rows());
+    page.set_is_complete(!last_revision);
+    if (last_revision) page.mutable_cursor()->set_revision(*last_revision);
+    throttle_.handle_page(host.ticket->caller, host.max_row_count,
+                          {page.rows_size(), static_cast<std::int64_t>(page.ByteSizeLong())},
+                          page.is_complete(), now);
+    if (page.is_complete()) host.active_time = host.poll_time;
     page.set_grants_read_lease(page.is_complete() && may_grant_lease);
     if (page.grants_read_lease()) host.lease_end = host.poll_time + customer::read_lease_duration;
     if (page.is_complete() && !host.ready_time) host.ready_time = now;

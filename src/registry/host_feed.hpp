@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "registry/feed_throttle.hpp"
 #include "registry/importer.hpp"
 #include "registry/proposal_queue.hpp"
 #include "registry/row_pusher.hpp"
@@ -27,6 +28,8 @@ class HostFeed {
   void wait_until_confirmed(std::function<void()> action);
   /// Call after each event.
   void update_hosts();
+  void handle_row(const wire::Customer& row);
+  FeedThrottle& get_throttle() { return throttle_; }
 
   std::uint64_t get_visible_revision() const { return visible_revision_; }
   /// True if the instance with the host's latest known assignment is the assigned one and has
@@ -48,8 +51,13 @@ class HostFeed {
     std::optional<rpc::Ticket> ticket;  ///< Of the poll that waits.
     wire::FeedCursor cursor;
     Time poll_time{};
+    std::optional<Time>
+        active_time;  ///< Of its last poll after which it had all rows at least once.
+    int max_row_count = 0;
     Time lease_end = Time::min();
-    std::optional<Time> ready_time;  ///< Of the first complete page since a gap in its polls.
+    std::optional<Time> ready_time;   ///< Of the first complete page since a gap in its polls.
+    Time overload_start{};            ///< Its first poll of the latest series that reported one.
+    Time recovery_end = Time::min();  ///< Until then, it still counts as overloaded.
     Assignment sent_assignment = 0;
     bool is_standby = false;
     bool is_draining = false;
@@ -73,6 +81,7 @@ class HostFeed {
   ProposalQueue& proposals_;
   Importer& importer_;
   RowPusher pusher_{environment_};
+  FeedThrottle throttle_;
   Time start_time_ = environment_.get_time();
   std::map<NodeAddress, Host> hosts_;  ///< By instance.
   std::map<TerminalHostId, Assignment> started_assignments_;

@@ -23,7 +23,7 @@ bool Leadership::handle_call(const rpc::Ticket& ticket, const wire::RegistryCall
   if (ticket.caller.role == Role::api_agent && call.has_specification())
     return specification_.handle_call(ticket, call.specification());
   if (ticket.caller.role == Role::api_agent && call.query().has_booking())
-    return bookings_.handle_query(ticket, call.query().booking());
+    return bookings_.handle_query(ticket, call.query());
   if (ticket.caller.role == Role::api_agent)
     return call.has_query() && queries_.handle_query(ticket, call.query());
   if (ticket.caller.role != Role::terminal_host) return false;

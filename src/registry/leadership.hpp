@@ -19,6 +19,7 @@ class Leadership {
   /// Requires `is_serving()`. Returns false if `call` is invalid, or not allowed for its caller.
   bool handle_call(const rpc::Ticket& ticket, const wire::RegistryCall& call);
   void handle_row(const wire::Customer& row) {
+    feed_.handle_row(row);
     driver_.handle_row(row);
     bookings_.handle_row(row);
   }

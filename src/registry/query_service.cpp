@@ -24,6 +24,27 @@ constexpr int max_filtered_rows_per_page = 4096;
 constexpr int max_terminals_per_query = 1000;
 /// Leaves room in a Raft entry for the other fields.
 constexpr std::size_t max_change_bytes = 1000;
+/// A move is dated by cluster time, so a new leader waits this long for a region to confirm that.
+constexpr Duration clock_confirmation_timeout = 1s;
+/// No row has this user.
+constexpr std::uint32_t no_user = UINT32_MAX;
+
+/// Returns a change without effect. It gets the first outcome of `key`, or else becomes that.
+wire::ChangeOperation make_empty_change(std::uint64_t key) {
+  wire::ChangeOperation operation;
+  operation.mutable_change()->set_idempotency_key(key);
+  operation.mutable_change()->set_user(no_user);
+  return operation;
+}
+
+bool is_refusal(Outcome outcome) {
+  return outcome.kind == Outcome::Kind::absent && to_index(outcome.user) == no_user;
+}
+
+bool is_temporary_error(const HostAnswer& answer) {
+  return answer.error() == HostAnswer::THROTTLED || answer.error() == HostAnswer::UNAVAILABLE ||
+         answer.error() == HostAnswer::EXPIRED;
+}
 
 bool is_valid(const wire::TerminalChange& change) {
   const wire::TerminalPosition& position = change.position();
@@ -61,35 +82,64 @@ void QueryService::commit_changes(const rpc::Ticket& ticket, const wire::Termina
   struct Call {
     HostAnswer answer;
     int pending_count = 0;
+    bool has_outcome = false;
   };
-  const auto call = std::make_shared<Call>();
-  for (const wire::TerminalChange& change : batch.changes()) {
-    HostAnswer* const result = call->answer.add_results();
-    OperationOrError prepared = prepare_change(change);
-    if (auto* const error = std::get_if<HostAnswer>(&prepared)) {
-      *result = std::move(*error);
-      continue;
-    }
-    wire::RegistryOperation operation;
-    *(change.has_itinerary() ? operation.mutable_itinerary_change() : operation.mutable_change()) =
-        std::get<wire::ChangeOperation>(std::move(prepared));
-    std::uint32_t* const creation_count =
-        change.has_creation() ? &pending_creation_counts_[operation.change().range_first_user()]
-                              : nullptr;
-    if (creation_count) ++*creation_count;
-    if (creation_count && change.has_enrolment())
-      enrolled_ranges_.insert(operation.change().range_first_user());
-    ++call->pending_count;
-    proposals_.propose_operation(std::move(operation),
-                                 [=, this, name = change.name()](Outcome outcome) {
-                                   if (creation_count) --*creation_count;
-                                   *result = describe_outcome(name, outcome);
-                                   if (--call->pending_count == 0)
-                                     send_when_visible(ticket, call->answer);
-                                 });
+  const auto call = std::make_shared<Call>(Call{.pending_count = batch.changes_size()});
+  if (batch.changes().empty()) return environment_.endpoint.send_reply(ticket, {});
+  for (int index = 0; index < batch.changes_size(); ++index) {
+    const Time deadline =
+        index < batch.deadlines_us_size() ? Time(batch.deadlines_us(index)) : infinite_time;
+    commit_change(batch.changes(index), deadline,
+                  [this, ticket, call, result = call->answer.add_results()](HostAnswer answer) {
+                    call->has_outcome |= !is_temporary_error(answer);
+                    *result = std::move(answer);
+                    if (--call->pending_count > 0) return;
+                    if (call->has_outcome) return send_when_visible(ticket, call->answer);
+                    environment_.endpoint.send_reply(ticket, call->answer.SerializeAsString());
+                  });
   }
-  if (call->pending_count == 0)
-    environment_.endpoint.send_reply(ticket, call->answer.SerializeAsString());
+}
+
+void QueryService::commit_change(const wire::TerminalChange& change, Time deadline,
+                                 const std::function<void(HostAnswer)>& handler) {
+  const Time now = environment_.get_time();
+  if (now >= deadline) return handler(describe_outcome({}, {Outcome::Kind::expired}));
+  OperationOrError prepared = prepare_change(change);
+  wire::RegistryOperation operation;
+  if (auto* const error = std::get_if<HostAnswer>(&prepared)) {
+    if (is_temporary_error(*error)) return handler(std::move(*error));
+    // A final error is committed under the key, so that no other attempt can succeed later.
+    *operation.mutable_change() = make_empty_change(change.idempotency_key());
+    const auto handle_outcome = [this, handler, error = *error,
+                                 name = change.name()](Outcome outcome) {
+      handler(is_refusal(outcome) ? error : describe_outcome(name, outcome));
+    };
+    return proposals_.propose_operation(std::move(operation), handle_outcome, deadline);
+  }
+  wire::ChangeOperation& body = std::get<wire::ChangeOperation>(prepared);
+  const bool is_creation = body.change().has_creation();
+  const auto user = to_id<UserId>(is_creation ? body.range_first_user() : body.change().user());
+  const bool changes_row = to_index(user) != no_user;
+  const TerminalHostId host =
+      changes_row ? environment_.network.get_terminal_host(user) : TerminalHostId{};
+  const std::size_t row_bytes =
+      change.ByteSizeLong() +
+      (is_creation ? 0 : environment_.table.get_rows().get_encoded_row(user).size());
+  if (changes_row && !feed_.get_throttle().try_start_change(host, row_bytes, now)) {
+    return handler(make_error(
+        HostAnswer::THROTTLED,
+        fmt::format("terminal host {} has not read the earlier changes yet", to_index(host))));
+  }
+  if (is_creation) ++pending_creation_counts_[to_index(user)];
+  if (is_creation && change.has_enrolment()) enrolled_ranges_.insert(to_index(user));
+  *(change.has_itinerary() ? operation.mutable_itinerary_change() : operation.mutable_change()) =
+      std::move(body);
+  const auto handle_outcome = [=, this, name = change.name()](Outcome outcome) {
+    if (is_creation) --pending_creation_counts_[to_index(user)];
+    if (changes_row) feed_.get_throttle().end_change(host, row_bytes);
+    handler(describe_outcome(name, outcome));
+  };
+  proposals_.propose_operation(std::move(operation), handle_outcome, deadline);
 }
 
 QueryService::OperationOrError QueryService::prepare_change(const wire::TerminalChange& change) {
@@ -97,11 +147,19 @@ QueryService::OperationOrError QueryService::prepare_change(const wire::Terminal
   *operation.mutable_change() = change;
   if (change.has_creation()) operation.mutable_change()->mutable_creation()->clear_populations();
   // The table gives a repeated change its first outcome, whatever would prevent it now.
-  if (environment_.table.contains_key(change.idempotency_key())) {
-    operation.mutable_change()->Clear();
-    operation.mutable_change()->set_idempotency_key(change.idempotency_key());
-    operation.mutable_change()->set_user(UINT32_MAX);
-    return operation;
+  if (environment_.table.contains_key(change.idempotency_key()))
+    return make_empty_change(change.idempotency_key());
+  const ClusterClock& clock = environment_.cluster_clock;
+  if (environment_.table.get_outcomes().is_full(
+          clock.is_confirmed() ? std::optional(clock.get_time()) : std::nullopt)) {
+    return make_error(
+        HostAnswer::THROTTLED,
+        fmt::format("the registry remembers the keys of {} changes, which is the limit",
+                    OutcomeCache::max_outcome_count));
+  }
+  if (change.has_position() && !change.has_creation() && !clock.is_confirmed() &&
+      environment_.get_time() < start_time_ + clock_confirmation_timeout) {
+    return make_error(HostAnswer::UNAVAILABLE, "the clock of the registry is not confirmed yet");
   }
   if (const std::size_t count = proposals_.size() + change_queue_.get_change_count();
       count >= max_pending_operation_count) {
@@ -125,7 +183,7 @@ QueryService::OperationOrError QueryService::prepare_change(const wire::Terminal
                                           environment_.network,
                                           to_position(customer::to_lat_lon(row->position())),
                                           to_position(customer::to_lat_lon(change.position())),
-                                          get_epoch(environment_.get_time())));
+                                          environment_.get_cluster_epoch()));
   }
   if (change.has_creation()) {
     auto range = change.has_enrolment() ? choose_unused_range() : choose_range(change.creation());
@@ -242,6 +300,8 @@ bool QueryService::try_take_tokens(const wire::ChangeOperation& operation) {
 
 HostAnswer QueryService::describe_outcome(const std::string& name, Outcome outcome) const {
   const std::uint32_t user = to_index(outcome.user);
+  if (is_refusal(outcome))
+    return make_error(HostAnswer::CONFLICT, "the first attempt of this request was refused");
   switch (outcome.kind) {
     case Outcome::Kind::applied:
       break;
@@ -254,6 +314,8 @@ HostAnswer QueryService::describe_outcome(const std::string& name, Outcome outco
     case Outcome::Kind::name_taken:
       return make_error(HostAnswer::CONFLICT,
                         fmt::format("name = \"{}\": user {} already has this name", name, user));
+    case Outcome::Kind::expired:
+      return make_error(HostAnswer::EXPIRED, {});
     case Outcome::Kind::refused:
     case Outcome::Kind::blocked:
       return make_error(HostAnswer::UNAVAILABLE,
@@ -266,7 +328,7 @@ HostAnswer QueryService::describe_outcome(const std::string& name, Outcome outco
 
 wire::UserSnapshot QueryService::describe_user(UserId user) const {
   const std::optional<wire::Customer> row = environment_.find_row(user);
-  const Time now = environment_.get_time();
+  const Time now = environment_.cluster_clock.get_time();
   if (!row) return customer::describe_absent_user(to_index(user), now);
   wire::UserSnapshot snapshot = customer::describe_row(*row, now);
   // `add_live_state` can replace the queued terms with those that the region has acknowledged.

@@ -30,6 +30,9 @@ class QueryService {
   using OperationOrError = std::variant<wire::ChangeOperation, wire::HostAnswer>;
 
   void commit_changes(const rpc::Ticket& ticket, const wire::TerminalBatch& batch);
+  /// Calls `handler` with the result, possibly from this call.
+  void commit_change(const wire::TerminalChange& change, Time deadline,
+                     const std::function<void(wire::HostAnswer)>& handler);
   OperationOrError prepare_change(const wire::TerminalChange& change);
   /// Returns the first user of the range.
   std::variant<std::uint32_t, wire::HostAnswer> choose_range(
@@ -50,6 +53,7 @@ class QueryService {
   const Environment& environment_;
   ProposalQueue& proposals_;
   HostFeed& feed_;
+  Time start_time_ = environment_.get_time();
   std::map<std::uint32_t, std::uint32_t> pending_creation_counts_;  ///< By a range's first user.
   std::set<std::uint32_t> enrolled_ranges_;  ///< The first users of proposed enrolments.
   std::map<TerminalHostId, TokenBucket> change_tokens_;

@@ -33,10 +33,9 @@ RegistryNode::RegistryNode(const Network& network, NodeOptions options, NodeCont
                 .timeout_extension = customer::get_registry_timeout_extension(network)},
                std::exchange(options.disk, {}), *this, context.get_time()),
       endpoint_(context, options.address, std::bind_front(&RegistryNode::handle_call, this)),
-      environment_{network_,       context_,         replica_,
-                   endpoint_,      table_,           unacknowledged_changes_,
-                   charges_,       options.tunables, options.run_end,
-                   specification_, std::move(routes)} {}
+      environment_{network_,         context_,        cluster_clock_,          replica_,
+                   endpoint_,        table_,          unacknowledged_changes_, charges_,
+                   options.tunables, options.run_end, specification_,          std::move(routes)} {}
 
 CustomerTable RegistryNode::make_table() {
   return {network_, std::bind_front(&RegistryNode::handle_row, this)};
@@ -252,6 +251,7 @@ Metrics RegistryNode::get_metrics() const {
       {"last_log_index", replica_.get_last_position().second},
       {"customers", table_.get_rows().get_terminal_count()},
       {"pending_customers", table_.get_pending_users().size()},
+      {"idempotency_keys", table_.get_outcomes().size()},
       {"duplicate_names", table_.get_rows().get_duplicate_names().size()},
       {"importing_hosts", leadership_ ? leadership_->get_importer().count_unfinished_imports() : 0},
       {"users_without_row", leadership_ ? leadership_->get_auditor().count_users_without_row() : 0},

@@ -43,7 +43,7 @@ class RegistryNode final : public Node, private raft::Host {
     return charges_.continue_snapshot() && table_.continue_snapshot();
   }
   std::size_t estimate_snapshot_bytes() const override {
-    return typical_ledger_row_bytes * charges_.size() + table_.get_rows().get_byte_count();
+    return typical_ledger_row_bytes * charges_.size() + table_.estimate_snapshot_bytes();
   }
   std::string save_snapshot() override;
   void load_snapshot(std::string_view snapshot) override;
@@ -61,6 +61,7 @@ class RegistryNode final : public Node, private raft::Host {
 
   const Network& network_;
   NodeContext& context_;
+  ClusterClock cluster_clock_{context_};
   NodeAddress address_;
   bool is_first_start_;
   bool is_group_unused_;

@@ -17,15 +17,13 @@ void RowPusher::push_rows(NodeAddress instance) {
   Stream& stream = streams_[instance];
   if (!stream.sent_revision || environment_.get_time() < stream.next_push_time) return;
   const CustomerTable& table = environment_.table;
-  const CustomerTable::Feed& feed = table.get_feed(get_host_id(instance));
-  auto next = feed.upper_bound(*stream.sent_revision);
-  if (next == feed.end()) return;
   wire::HostCall call;
   wire::FeedPush& push = *call.mutable_push();
-  for (; next != feed.end(); ++next) {
-    if (push.rows_size() == max_rows_per_push) return stream.sent_revision.reset();
-    push.add_rows()->assign(table.get_rows().get_encoded_row(next->second));
+  if (table.read_feed(get_host_id(instance), *stream.sent_revision, max_rows_per_push,
+                      *push.mutable_rows())) {
+    return stream.sent_revision.reset();
   }
+  if (push.rows().empty()) return;
   push.set_previous_revision(*stream.sent_revision);
   *push.mutable_cursor() = table.get_cursor();
   stream = {table.get_cursor().revision(), environment_.get_time() + push_interval};

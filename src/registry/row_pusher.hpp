@@ -20,7 +20,7 @@ class RowPusher {
   void handle_page(NodeAddress instance, std::optional<std::uint64_t> revision) {
     streams_[instance].sent_revision = revision;
   }
-  /// Sends the rows since the last page or push, unless they are too many.
+  /// Sends the rows since the last page or push, unless they are too many or too large.
   void push_rows(NodeAddress instance);
 
  private:

@@ -52,11 +52,11 @@ std::optional<Specification> SpecificationService::find_specification() {
 
 /// A machine that has had no time to reach this leader counts as answering, with nothing applied.
 Observation SpecificationService::observe_machines() const {
-  Observation observation{.now = environment_.get_time()};
+  Observation observation{.now = environment_.cluster_clock.get_time()};
   for (std::uint32_t index = 0; index < std::max<std::size_t>(layout_.hosts.size(), 1); ++index) {
     const Contact& contact = contacts_.contains(index) ? contacts_.at(index) : Contact{start_time_};
     observation.machines.push_back(
-        {observation.now < contact.time + contact_timeout, contact.status});
+        {environment_.get_time() < contact.time + contact_timeout, contact.status});
   }
   for (const std::size_t index : environment_.replica.get_committed_membership().slots)
     observation.registry_members.push_back(index);
@@ -123,7 +123,7 @@ std::optional<wire::SpecificationReply> SpecificationService::find_result(
   } else if (commit.is_manifest_proposed ||
              !environment_.specification.accepts_manifest(manifest)) {
     reply.set_has_conflict(true);
-  } else if (environment_.get_time() > Time(commit.upload.deadline_us())) {
+  } else if (environment_.cluster_clock.get_time() > Time(commit.upload.deadline_us())) {
     reply.set_has_expired(true);
   } else {
     return std::nullopt;
@@ -207,7 +207,7 @@ void SpecificationService::enqueue_change(PartKind kind, std::string value) {
   manifest.set_kind(kind);
   manifest.set_size(value.size());
   *manifest.mutable_base_versions() = encode_versions(get_versions(get_parts()));
-  upload.set_deadline_us((environment_.get_time() + own_change_timeout).count());
+  upload.set_deadline_us((environment_.cluster_clock.get_time() + own_change_timeout).count());
   upload.set_data(std::move(value));
 }
 

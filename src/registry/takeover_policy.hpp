@@ -20,7 +20,9 @@ inline constexpr Duration min_standby_readiness = 400ms;
 inline constexpr Duration min_return_delay = 3s;
 
 struct InstanceStatus {
-  Duration silence{};    ///< Since its last poll, or since this leader began.
+  /// Since its last poll, or since this leader began. The polls of an instance that is catching up
+  /// after its start do not count, because it cannot serve.
+  Duration silence{};
   Duration readiness{};  ///< For how long it has polled without a gap, after it had all rows.
   bool is_draining = false;
 };

@@ -13,6 +13,8 @@ constexpr Duration call_retention = 1500ms;
 constexpr Duration min_reply_repeat_delay = 150ms;
 /// Execution identifiers that differ by more belong to different incarnations of the callee.
 constexpr std::uint64_t max_execution_id_distance = std::uint64_t{1} << 32;
+/// Keeps sums of times far from overflow.
+constexpr std::int64_t max_time_us = std::int64_t{1} << 60;
 
 Datagram make_header(Datagram::Kind kind, std::uint64_t call_id) {
   Datagram header;
@@ -33,10 +35,15 @@ std::uint64_t Endpoint::start_call(NodeAddress callee, std::string request, Repl
   OutgoingCall& call = outgoing_calls_[call_id] = {
       callee, std::move(request), std::move(handler), silence_timeout, std::nullopt, now};
   if (execution == Execution::at_most_once)
-    call.preceding_execution_id = latest_execution_ids_.at(callee);
+    call.preceding_execution_id = callees_.at(callee).latest_execution_id;
   transmit_request(call_id, call);
   next_poll_time_ = std::min(next_poll_time_, now + poll_interval);
   return call_id;
+}
+
+std::optional<Time> Endpoint::to_callee_time(NodeAddress callee, Time time) const {
+  const std::optional<Duration> offset = callees_.at(callee).clock_offset.get_lower_bound();
+  return offset ? std::optional(time + *offset) : std::nullopt;
 }
 
 void Endpoint::send_status(NodeAddress peer, std::uint64_t call_id, Datagram::Kind kind,
@@ -59,6 +66,7 @@ void Endpoint::transmit_reply(const Ticket& ticket, IncomingCall& call,
   Datagram header = make_header(Datagram::REPLY, ticket.call_id);
   header.set_execution_id(call.execution_id);
   call.reply_time = get_time();
+  header.set_callee_time_us(call.reply_time.count());
   send_fragments(router_, ticket.caller, std::move(header), call.reply, indexes);
 }
 
@@ -135,10 +143,16 @@ bool Endpoint::may_have_executed(NodeAddress caller, std::uint64_t preceding_exe
              (expired == expired_execution_ids_.end() ? initial_id_ : expired->second);
 }
 
-void Endpoint::observe_execution(NodeAddress callee, std::uint64_t execution_id) {
-  std::uint64_t& latest_id = latest_execution_ids_[callee];
-  if (execution_id > latest_id || latest_id - execution_id > max_execution_id_distance)
-    latest_id = execution_id;
+void Endpoint::observe_reply(NodeAddress source, const Datagram& reply) {
+  Callee& callee = callees_[source];
+  const std::uint64_t id = reply.execution_id();
+  const std::uint64_t higher_id = std::max(id, callee.latest_execution_id);
+  const bool is_other_incarnation =
+      higher_id - std::min(id, callee.latest_execution_id) > max_execution_id_distance;
+  if (is_other_incarnation) callee.clock_offset = {};
+  callee.latest_execution_id = is_other_incarnation ? id : higher_id;
+  const Time reading{std::clamp(reply.callee_time_us(), -max_time_us, max_time_us)};
+  if (reply.has_callee_time_us()) callee.clock_offset.add_sample(reading, get_time());
 }
 
 void Endpoint::expire_incoming_calls(Time input_time) {
@@ -177,7 +191,7 @@ bool Endpoint::handle_response(NodeAddress source, const Datagram& datagram) {
   call.last_contact = get_time();
   switch (datagram.kind()) {
     case Datagram::REPLY:
-      observe_execution(source, datagram.execution_id());
+      observe_reply(source, datagram);
       if (std::exchange(call.execution_id, datagram.execution_id()) != datagram.execution_id())
         call.reply = {};
       if (!call.reply.add_fragment(datagram)) return false;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "rpc/clock_offset.hpp"
 #include "rpc/fragments.hpp"
 
 namespace skylease::rpc {
@@ -47,6 +48,10 @@ class Endpoint {
                            Duration silence_timeout = default_silence_timeout,
                            Execution execution = Execution::repeatable);
   void cancel_call(std::uint64_t call_id) { outgoing_calls_.erase(call_id); }
+  /// Returns a reading that the clock of `callee` reaches no later than this node's reaches `time`,
+  /// or nothing if no reply has stated its clock. It holds for the incarnation of the callee that
+  /// can execute an `at_most_once` call that starts now.
+  std::optional<Time> to_callee_time(NodeAddress callee, Time time) const;
   /// These do nothing if the call was answered, or its caller has given up.
   void send_reply(const Ticket& ticket, std::string reply);
   void reject_call(const Ticket& ticket);
@@ -84,6 +89,12 @@ class Endpoint {
     std::string reply;
   };
 
+  /// What the replies of a callee's latest incarnation have shown.
+  struct Callee {
+    std::uint64_t latest_execution_id = 0;
+    ClockOffset clock_offset;
+  };
+
   void send_status(NodeAddress peer, std::uint64_t call_id, wire::RpcDatagram::Kind kind,
                    const FragmentIndexes& missing_indexes = {});
   void transmit_request(std::uint64_t call_id, OutgoingCall& call,
@@ -94,7 +105,7 @@ class Endpoint {
   bool handle_request_fragment(const Ticket& ticket, const wire::RpcDatagram& datagram);
   /// False if the call is certain to have had no execution since `preceding_execution_id`.
   bool may_have_executed(NodeAddress caller, std::uint64_t preceding_execution_id) const;
-  void observe_execution(NodeAddress callee, std::uint64_t execution_id);
+  void observe_reply(NodeAddress source, const wire::RpcDatagram& reply);
   void expire_incoming_calls(Time input_time);
   void handle_poll(const Ticket& ticket, const FragmentIndexes& missing_indexes);
   bool handle_response(NodeAddress source, const wire::RpcDatagram& datagram);
@@ -107,7 +118,7 @@ class Endpoint {
   std::map<Ticket, IncomingCall> incoming_calls_;
   const std::uint64_t initial_id_ = context_.draw_random() >> 1;
   std::uint64_t next_id_ = initial_id_;
-  std::map<NodeAddress, std::uint64_t> latest_execution_ids_;  ///< By callee.
+  std::map<NodeAddress, Callee> callees_;
   /// By caller: the latest execution among its expired calls with `Execution::at_most_once`.
   std::map<NodeAddress, std::uint64_t> expired_execution_ids_;
   Time next_poll_time_ = infinite_time;

@@ -9,7 +9,7 @@
 namespace skylease::rpc {
 
 /// The remainder has the headers of an `RpcDatagram` and a `RelayedRpcDatagram`.
-inline constexpr std::size_t fragment_bytes = max_payload_bytes - 48;
+inline constexpr std::size_t fragment_bytes = max_payload_bytes - 56;
 inline constexpr std::uint32_t max_fragment_count = 1024;
 inline constexpr std::size_t max_message_bytes = fragment_bytes * max_fragment_count;
 

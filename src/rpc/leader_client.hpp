@@ -30,6 +30,10 @@ class LeaderClient {
   /// Requires `has_leader()`. A failure starts the search for another leader.
   void start_call(std::string request, Endpoint::ReplyHandler handler,
                   Execution execution = Execution::repeatable);
+  /// Requires `has_leader()`. See `Endpoint::to_callee_time`.
+  std::optional<Time> to_leader_time(Time time) const {
+    return endpoint_.to_callee_time(leader_.value(), time);
+  }
   void handle_timer();
   Time get_next_timer() const { return next_probe_time_; }
 

@@ -11,6 +11,9 @@ constexpr int max_request_call_count = 8;
 /// A terminal repeats a request that is dropped here.
 constexpr std::size_t max_unsent_request_count = 100'000;
 constexpr std::size_t max_waiting_push_count = 64;
+/// A host does not poll while it applies a page. It drops the rest after this long, and asks for
+/// pages that take half as long.
+constexpr Duration max_page_duration = 300ms;
 
 }  // namespace
 
@@ -33,6 +36,8 @@ void RegistryClient::start_poll() {
   annotator_(poll);
   poll.set_started_assignment(assignments_.get_started_assignment());
   poll.set_is_cache_damaged(is_cache_damaged_);
+  poll.set_is_catching_up(!has_caught_up_);
+  poll.set_max_row_count(max_row_count_);
   for (const auto& [first_user, user_count] : ranges_) {
     wire::IdentifierRange& range = *poll.add_ranges();
     range.set_first_user(first_user);
@@ -44,12 +49,12 @@ void RegistryClient::start_poll() {
       call.SerializeAsString(),
       [this, cursor = poll.cursor(), poll_time = endpoint_.get_time()](const auto& reply) {
         is_polling_ = false;
-        if (const auto page = rpc::parse_reply<wire::FeedPage>(reply))
-          handle_page(*page, cursor, poll_time);
+        if (auto page = rpc::parse_reply<wire::FeedPage>(reply))
+          handle_page(std::move(*page), cursor, poll_time);
       });
 }
 
-void RegistryClient::handle_page(const wire::FeedPage& page, const wire::FeedCursor& poll_cursor,
+void RegistryClient::handle_page(wire::FeedPage page, const wire::FeedCursor& poll_cursor,
                                  Time poll_time) {
   // Another leader has not tested whether its history has the rows that were pushed since the poll.
   if (page.has_cursor() && page.cursor().term() != poll_cursor.term() &&
@@ -57,13 +62,44 @@ void RegistryClient::handle_page(const wire::FeedPage& page, const wire::FeedCur
     return;
   }
   awaits_import_ = !page.has_cursor();
-  // The next poll acknowledges revisions whose rows can be on later pages.
-  if (!page.is_complete()) lease_end_ = std::min(lease_end_, endpoint_.get_time());
-  if (awaits_import_) return;
+  if (awaits_import_) {
+    lease_end_ = std::min(lease_end_, endpoint_.get_time());
+    return;
+  }
   assignments_.observe_started_assignment(page.started_assignment());
   assignments_.observe_committed_assignment(page.committed_assignment());
   failure_age_ = page.failure_age_ms() * 1ms;
-  apply_rows(page.rows(), page.cursor());
+  pending_page_ = {std::move(page), poll_time, endpoint_.get_time()};
+  continue_page();
+}
+
+void RegistryClient::continue_page() {
+  PendingPage& pending = pending_page_.value();
+  const auto& rows = pending.page.rows();
+  const auto begin = rows.begin() + pending.applied_count;
+  pending.applied_count =
+      std::min(pending.applied_count + customer::min_page_row_count, rows.size());
+  apply_rows(begin, rows.begin() + pending.applied_count, pending.page.cursor());
+  const Duration duration = std::max(endpoint_.get_time() - pending.arrival_time, 1us);
+  if (pending.applied_count < rows.size()) {
+    wire::Customer last_row;
+    if (duration < max_page_duration || !last_row.ParseFromString(rows[pending.applied_count - 1]))
+      return;
+    pending.page.mutable_cursor()->set_revision(last_row.revision());
+    pending.page.clear_is_complete();
+    pending.page.clear_grants_read_lease();
+  }
+  if (pending.applied_count >= customer::min_page_row_count) {
+    max_row_count_ = static_cast<int>(std::min<std::int64_t>(
+        pending.applied_count * max_page_duration / (2 * duration), customer::max_page_row_count));
+  }
+
+  const wire::FeedPage page = std::move(pending.page);
+  const Time poll_time = pending.poll_time;
+  pending_page_.reset();
+  // The next poll acknowledges revisions whose rows can be on later pages.
+  if (!page.is_complete()) lease_end_ = std::min(lease_end_, endpoint_.get_time());
+  advance_cursor(page.cursor());
   apply_pushes();
   has_caught_up_ |= page.is_complete();
   // A previous process can have acknowledged changes of a later leader than this one.
@@ -72,23 +108,29 @@ void RegistryClient::handle_page(const wire::FeedPage& page, const wire::FeedCur
     lease_end_ = poll_time + customer::read_lease_duration;
 }
 
-void RegistryClient::apply_rows(const google::protobuf::RepeatedPtrField<std::string>& rows,
+std::uint64_t RegistryClient::get_passed_revision(const wire::FeedCursor& cursor) const {
+  return cache_.get_cursor().term() == cursor.term() ? cache_.get_cursor().revision() : 0;
+}
+
+void RegistryClient::advance_cursor(const wire::FeedCursor& cursor) {
+  if (cursor.revision() >= get_passed_revision(cursor)) cache_.set_cursor(cursor);
+}
+
+void RegistryClient::apply_rows(RowIterator begin, RowIterator end,
                                 const wire::FeedCursor& cursor) {
   const auto is_own_user = [this](std::uint32_t user) {
     return std::ranges::any_of(ranges_, [user](const terminal::UserRange& range) {
       return user - range.first_user < range.user_count;
     });
   };
-  const std::uint64_t passed_revision =
-      cache_.get_cursor().term() == cursor.term() ? cache_.get_cursor().revision() : 0;
-  for (const std::string& bytes : rows) {
+  const std::uint64_t passed_revision = get_passed_revision(cursor);
+  for (; begin != end; ++begin) {
     wire::Customer row;
-    if (row.ParseFromString(bytes) && row.has_position() && is_own_user(row.user()) &&
+    if (row.ParseFromString(*begin) && row.has_position() && is_own_user(row.user()) &&
         row.revision() > passed_revision) {
       row_handler_(std::move(row));
     }
   }
-  if (cursor.revision() >= passed_revision) cache_.set_cursor(cursor);
 }
 
 void RegistryClient::handle_push(const rpc::Ticket& ticket, wire::FeedPush push) {
@@ -100,11 +142,13 @@ void RegistryClient::handle_push(const rpc::Ticket& ticket, wire::FeedPush push)
 }
 
 void RegistryClient::apply_pushes() {
+  if (pending_page_) return;
   for (auto next = pushes_.begin(); next != pushes_.end(); next = pushes_.erase(next)) {
     const auto& [ticket, push] = next->second;
     if (push.cursor().term() == cache_.get_cursor().term()) {
       if (push.previous_revision() > cache_.get_cursor().revision()) return;
-      apply_rows(push.rows(), push.cursor());
+      apply_rows(push.rows().begin(), push.rows().end(), push.cursor());
+      advance_cursor(push.cursor());
     }
     endpoint_.send_reply(ticket, cache_.get_cursor().SerializeAsString());
   }
@@ -136,12 +180,17 @@ void RegistryClient::flush_requests() {
 
 void RegistryClient::handle_timer() {
   registry_.handle_timer();
-  if (!is_polling_ && registry_.has_leader()) start_poll();
+  if (pending_page_) {
+    continue_page();
+  } else if (!is_polling_ && registry_.has_leader()) {
+    start_poll();
+  }
   while (can_send_requests()) flush_requests();
 }
 
 Time RegistryClient::get_next_timer() const {
-  const bool has_work = can_send_requests() || (!is_polling_ && registry_.has_leader());
+  const bool has_work =
+      pending_page_ || can_send_requests() || (!is_polling_ && registry_.has_leader());
   return has_work ? endpoint_.get_time() : registry_.get_next_timer();
 }
 

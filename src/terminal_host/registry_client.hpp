@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "customer/feed_limits.hpp"
 #include "rpc/leader_client.hpp"
 #include "terminal/terminal_group.hpp"
 #include "terminal_host/assignment_tracker.hpp"
@@ -42,12 +43,24 @@ class RegistryClient {
   Time get_next_timer() const;
 
  private:
+  /// A page of which some rows are not applied yet.
+  struct PendingPage {
+    wire::FeedPage page;
+    Time poll_time{};
+    Time arrival_time{};
+    int applied_count = 0;
+  };
+  using RowIterator = google::protobuf::RepeatedPtrField<std::string>::const_iterator;
+
   bool can_send_requests() const;
   void start_poll();
-  void handle_page(const wire::FeedPage& page, const wire::FeedCursor& poll_cursor, Time poll_time);
-  /// Skips the rows that the cache has passed.
-  void apply_rows(const google::protobuf::RepeatedPtrField<std::string>& rows,
-                  const wire::FeedCursor& cursor);
+  void handle_page(wire::FeedPage page, const wire::FeedCursor& poll_cursor, Time poll_time);
+  /// Applies a part of `pending_page_`, so that a large page delays no terminal.
+  void continue_page();
+  /// Skips the rows that the cache has passed. They are from the history of `cursor`.
+  void apply_rows(RowIterator begin, RowIterator end, const wire::FeedCursor& cursor);
+  std::uint64_t get_passed_revision(const wire::FeedCursor& cursor) const;
+  void advance_cursor(const wire::FeedCursor& cursor);
   void apply_pushes();
   void flush_requests();
 
@@ -61,6 +74,8 @@ class RegistryClient {
   std::deque<wire::MeasuredRequest> unsent_requests_;
   /// The pushes that have overtaken earlier rows, by `previous_revision`.
   std::multimap<std::uint64_t, std::pair<rpc::Ticket, wire::FeedPush>> pushes_;
+  std::optional<PendingPage> pending_page_;
+  int max_row_count_ = customer::max_page_row_count;
   Time start_time_ = endpoint_.get_time();
   Time lease_end_ = start_time_;
   Duration failure_age_{};

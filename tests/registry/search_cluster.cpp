@@ -61,6 +61,7 @@ SearchCluster::SearchCluster(Random& random, bool has_lossy_relay, const std::st
     : deployment_(draw_deployment(random, has_lossy_relay, extra_keys)),
       cluster_({deployment_.network,
                 [this](NodeOptions options, NodeContext& context) {
+                  if (replaced_nodes_.erase(options.address) > 0) options.disk.clear();
                   options.tunables = deployment_.scenario.tunables;
                   options.run_end = deployment_.scenario.run.duration;
                   return make_node(deployment_.network, &deployment_.world, std::move(options),

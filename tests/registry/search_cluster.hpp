@@ -51,6 +51,8 @@ class SearchCluster : private ClusterObserver {
   /// Acts on `nodes` at once, outside the fault schedule.
   void execute_command(FaultCommand::Operation operation, const std::vector<NodeAddress>& nodes,
                        std::size_t copy_id = 0);
+  /// The next start of `node` finds no file. `erase_disk` leaves the second copies.
+  void replace_disks(NodeAddress node) { replaced_nodes_.insert(node); }
   std::vector<std::string> list_node_failures() const;
   /// Stops the nodes, and checks the five promises.
   Verdict check_promises();
@@ -66,6 +68,7 @@ class SearchCluster : private ClusterObserver {
   void execute_command(const FaultCommand& command);
 
   Deployment deployment_;
+  NodeSet replaced_nodes_;
   simulator::VirtualCluster cluster_;
   FaultSchedule schedule_{deployment_, *this};
   NodeSet paused_nodes_;

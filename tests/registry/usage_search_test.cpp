@@ -385,7 +385,7 @@ TEST_P(UsageAcrossTakeoversTest, KnownIssueChangeBeforeATakeoverMisplacesSeveral
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_error_epochs, 1), "max_error_epochs");
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, UsageAcrossTakeoversTest, testing::Values(0));
+INSTANTIATE_TEST_SUITE_P(Seeds, UsageAcrossTakeoversTest, testing::Values(5));
 
 }  // namespace
 }  // namespace skylease

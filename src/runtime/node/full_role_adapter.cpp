@@ -9,6 +9,7 @@
 #include "runtime/directories/data_directory.hpp"
 #include "runtime/directories/first_start.hpp"
 #include "runtime/node/role_adapter.hpp"
+#include "runtime/system/run_clock.hpp"
 #include "terminal_host/terminal_host.hpp"
 #include "world/booked_routes.hpp"
 
@@ -62,7 +63,16 @@ wire::NodeAnswer count_min_rate_users(const TerminalHost& host, std::uint32_t po
   return answer;
 }
 
-void forward_host_query(Node& node, const wire::HostQuery& query,
+/// Returns when the HTTP request of `query` arrived, by the node's clock.
+Time get_arrival_time(const wire::HostQuery& query, NodeContext& context) {
+  // In this order, a pause between the two readings can only make the result earlier.
+  const Time now = context.get_time();
+  if (!query.has_arrival_instant_us()) return now;
+  const RunClock::Instant arrival{Duration(query.arrival_instant_us())};
+  return now - RunClock(arrival).get_time();
+}
+
+void forward_host_query(Node& node, NodeContext& context, const wire::HostQuery& query,
                         const RoleAdapter::AnswerSender& send_answer) {
   auto send_host_answer = [send_answer](wire::HostAnswer host_answer) {
     wire::NodeAnswer answer;
@@ -70,7 +80,8 @@ void forward_host_query(Node& node, const wire::HostQuery& query,
     send_answer(std::move(answer));
   };
   if (auto* const agent = dynamic_cast<ApiAgent*>(&node))
-    return agent->handle_query(query, std::move(send_host_answer));
+    return agent->handle_query(query, std::move(send_host_answer),
+                               get_arrival_time(query, context));
   dynamic_cast<TerminalHost&>(node).handle_query(query, std::move(send_host_answer));
 }
 
@@ -102,6 +113,7 @@ class FullRoleAdapter final : public RoleAdapter {
 
   std::unique_ptr<Node> start_node(const Network& network, NodeOptions&& options,
                                    NodeContext& context) override {
+    context_ = &context;
     std::unique_ptr<Node> node = make_node(network, world_.get(), std::move(options), context);
     if (min_term_ > 0) {
       auto* const registry = dynamic_cast<RegistryNode*>(node.get());
@@ -125,7 +137,7 @@ class FullRoleAdapter final : public RoleAdapter {
             send_answer(std::move(answer));
           });
     } else if (query.has_host()) {
-      forward_host_query(node, query.host(), send_answer);
+      forward_host_query(node, *context_, query.host(), send_answer);
     } else if (query.has_layout() || query.has_ledger()) {
       send_answer(answer_replica_query(node, query));
     } else if (query.has_population_index()) {
@@ -159,6 +171,7 @@ class FullRoleAdapter final : public RoleAdapter {
 
  private:
   Role role_{};
+  NodeContext* context_ = nullptr;
   std::unique_ptr<World> world_;  ///< Only terminal hosts may know the scenario.
   Term min_term_ = 0;
 };
