@@ -151,6 +151,18 @@ TEST_F(HttpServerTest, SlowBodyIsEvictedAtTheByteLimit) {
   EXPECT_THAT(idle_client.read_to_end(), EndsWith("immediate"));
 }
 
+TEST_F(HttpServerTest, ChunkedBodyCountsWithItsOwnSize) {
+  start_server({.total_body_bytes = 100'000});
+  const std::string header = "PUT /deferred HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+  std::vector<Client> clients;
+  for (int index = 0; index < 10; ++index) {
+    clients.push_back(open_client(header + "2\r\n{}\r\n0\r\n\r\n"));
+    EXPECT_EQ(take_request().first.body, "{}");
+  }
+  EXPECT_THAT(open_client(header + "20000\r\n" + std::string(0x20000, ' ')).read_to_end(),
+              AllOf(StartsWith("HTTP/1.1 503"), HasSubstr(R"("may_take_effect":false)")));
+}
+
 TEST_F(HttpServerTest, EachWaitHasATimeout) {
   start_server({.idle_timeout = 1s, .transfer_timeout = 1s, .handler_timeout = 1s});
   const Client idle_client = open_client();
@@ -158,7 +170,8 @@ TEST_F(HttpServerTest, EachWaitHasATimeout) {
   const Client unanswered_client = open_client(deferred_request);
   EXPECT_EQ(idle_client.read_to_end(), "");
   EXPECT_THAT(slow_client.read_to_end(), HasSubstr("incomplete after 1 s"));
-  EXPECT_THAT(unanswered_client.read_to_end(), StartsWith("HTTP/1.1 503"));
+  EXPECT_THAT(unanswered_client.read_to_end(),
+              AllOf(StartsWith("HTTP/1.1 503"), HasSubstr(R"("may_take_effect":true)")));
 }
 
 TEST_F(HttpServerTest, SecondCallOfResponderDoesNotAnswerNextRequest) {

@@ -54,6 +54,13 @@ HttpError make_parse_error(const error_code& error, Duration timeout) {
   return {HttpStatus::bad_request, "the request is malformed: " + error.message()};
 }
 
+HttpResponse make_server_error(HttpStatus status, const std::string& message,
+                               bool may_take_effect) {
+  Json body = describe_error(status, message);
+  if (status == HttpStatus::unavailable) body["error"]["may_take_effect"] = may_take_effect;
+  return make_json_response(body, status);
+}
+
 /// Throws HttpError unless the header `name` is absent or has exactly `expected_value`.
 void check_header(const Parser& parser, http::field name, std::string_view expected_value) {
   const auto [begin, end] = parser.get().equal_range(name);
@@ -125,7 +132,7 @@ class Session : public std::enable_shared_from_this<Session> {
     try {
       request = co_await read_request();
     } catch (const HttpError& error) {
-      co_return make_error_response(error.get_status(), error.what());
+      co_return make_server_error(error.get_status(), error.what(), /*may_take_effect=*/false);
     }
     // Nobody would learn the result of a request whose connection was evicted.
     if (!connection_->socket.is_open())
@@ -135,10 +142,11 @@ class Session : public std::enable_shared_from_this<Session> {
     context_.handler(std::move(*request), make_callback(completion));
     co_await wait_for_completion(*completion);
     if (completion->result) co_return std::move(*completion->result);
-    co_return make_error_response(
+    co_return make_server_error(
         HttpStatus::unavailable,
         fmt::format("the request has no result after {} s, and can still take effect",
-                    to_seconds(limits_.handler_timeout)));
+                    to_seconds(limits_.handler_timeout)),
+        /*may_take_effect=*/true);
   }
 
   awaitable<HttpRequest> read_request() {
@@ -155,24 +163,31 @@ class Session : public std::enable_shared_from_this<Session> {
     check_header(parser, http::field::transfer_encoding, "chunked");
     check_header(parser, http::field::content_encoding, "identity");
     check_header(parser, http::field::expect, "100-continue");
-    const std::size_t body_bytes =
-        parser.chunked() ? max_body_bytes : parser.content_length().value_or(0);
-    if (is_over_limit_ || !table_.reserve_bytes(*connection_, body_bytes)) {
-      throw HttpError(HttpStatus::unavailable,
-                      fmt::format("the requests in progress occupy all {} connections or {} bytes",
-                                  limits_.connection_count, limits_.total_body_bytes));
-    }
+    // A chunked body counts as far as it has arrived.
+    const std::size_t stated_bytes = parser.content_length().value_or(0);
+    reserve_body_bytes(stated_bytes);
     if (!parser.is_done()) {
       if (version_ > 10 && parser.get().count(http::field::expect) > 0)
         co_await asio::async_write(stream_, asio::buffer(continue_response), use_awaitable);
       // Beast reads no more than the buffer's capacity at once.
-      buffer_.reserve(std::min(body_bytes, max_header_bytes));
-      co_await http::async_read(stream_, buffer_, parser,
-                                asio::redirect_error(use_awaitable, error));
+      buffer_.reserve(std::min(stated_bytes, max_header_bytes));
+      parser.eager(true);
+    }
+    while (!parser.is_done()) {
+      co_await http::async_read_some(stream_, buffer_, parser,
+                                     asio::redirect_error(use_awaitable, error));
       if (error) throw make_parse_error(error, limits_.transfer_timeout);
+      if (parser.chunked()) reserve_body_bytes(parser.get().body().size() + buffer_.capacity());
     }
     keeps_alive_ = parser.keep_alive();
     co_return convert_request(parser.get());
+  }
+
+  void reserve_body_bytes(std::size_t byte_count) {
+    if (!is_over_limit_ && table_.reserve_bytes(*connection_, byte_count)) return;
+    throw HttpError(HttpStatus::unavailable,
+                    fmt::format("the requests in progress occupy all {} connections or {} bytes",
+                                limits_.connection_count, limits_.total_body_bytes));
   }
 
   /// Writes only the header of a stream.
