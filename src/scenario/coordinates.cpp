@@ -117,18 +117,31 @@ std::ptrdiff_t count_comma_majority(std::string_view angle) {
   return std::ranges::count(angle, ',') - std::ranges::count(angle, '.');
 }
 
-/// Returns `angle_deg` with the sign that the hemisphere field of `axis` gives it.
-double apply_hemisphere(const Record& record, Axis axis, double angle_deg) {
+/// Returns `angle_deg`, which was parsed from `angle_text`, with the sign that the hemisphere field
+/// of `axis` gives it.
+double apply_hemisphere(const Record& record, Axis axis, double angle_deg,
+                        std::string_view angle_text) {
   const auto [key, positive_name, negative_name] =
       axis == Axis::latitude ? std::array{"lat_hemisphere", "North", "South"}
                              : std::array{"lon_hemisphere", "East", "West"};
   const std::string_view text = record.get_unchecked_text(key);
+  const auto is_spelling = [&](const std::string& name) {
+    return std::ranges::any_of(
+        std::array{name.substr(0, 1), name.substr(0, 1) + ".", name, name + "ern"},
+        [&](const std::string& spelling) { return boost::iequals(text, spelling); });
+  };
   const bool is_letter = text.size() == 1 && boost::all(text, boost::is_alpha());
-  // The headings `NS` and `EW` also have other meanings.
-  if (!is_letter && !boost::iequals(text, positive_name) && !boost::iequals(text, negative_name))
+  if (text.empty() || (record.has_uncertain_hemispheres && !is_letter &&
+                       !is_spelling(positive_name) && !is_spelling(negative_name)))
     return angle_deg;
-  if (boost::istarts_with(positive_name, record.get_text(key)) && angle_deg >= 0) return angle_deg;
-  if (boost::istarts_with(negative_name, text) &&
+  record.get_text(key);  // Throws if the field is ambiguous.
+  if (is_spelling(positive_name) && angle_deg >= 0) return angle_deg;
+  const std::string_view positive_letter(positive_name, 1);
+  angle_text = trim_text(angle_text);
+  const bool states_positive = boost::istarts_with(angle_text, positive_letter) ||
+                               boost::iends_with(angle_text, positive_letter) ||
+                               boost::icontains(angle_text, positive_name);
+  if (is_spelling(negative_name) && !states_positive &&
       get_range_deg(axis).contains(-std::abs(angle_deg)))
     return -std::abs(angle_deg);
   record.reject_field(key, fmt::format("expected {:.1} or {:.1}, consistent with the angle {}",
@@ -139,7 +152,7 @@ double read_coordinate(const Record& record, std::string_view key, Axis axis) {
   const std::optional<double> angle_deg = parse_coordinate(record.get_text(key), axis);
   if (!angle_deg)
     record.reject_field(key, "expected degrees " + describe_range(get_range_deg(axis)));
-  return apply_hemisphere(record, axis, *angle_deg);
+  return apply_hemisphere(record, axis, *angle_deg, record.get_text(key));
 }
 
 }  // namespace
@@ -178,8 +191,9 @@ LatLon read_position(const Record& record) {
     record.reject_field("position",
                         "expected the text \"LATITUDE, LONGITUDE\", or the fields lat and lon");
   }
-  const LatLon signed_position{apply_hemisphere(record, Axis::latitude, position->lat_deg),
-                               apply_hemisphere(record, Axis::longitude, position->lon_deg)};
+  const LatLon signed_position{
+      apply_hemisphere(record, Axis::latitude, position->lat_deg, texts->latitude),
+      apply_hemisphere(record, Axis::longitude, position->lon_deg, texts->longitude)};
   check_uncertain_axes(record, signed_position);
   return signed_position;
 }

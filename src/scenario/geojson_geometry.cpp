@@ -103,6 +103,9 @@ class GeometryReader {
   SiteList& sites_;
 };
 
+constexpr std::string_view geojson_keys[] = {"bbox", "coordinates", "geometries", "geometry",
+                                             "id",   "properties",  "type"};
+
 }  // namespace
 
 bool is_geojson_object(const json& object) {
@@ -116,7 +119,15 @@ bool is_geojson_object(const json& object) {
 
 void add_geojson_object(const std::string& location, const json& object, JsonRecordFactory& factory,
                         SiteList& sites) {
-  GeometryReader(factory.make_record(location, get_member(object, "properties")), sites)
+  json other_members = json::object();
+  for (const auto& member : object.items()) {
+    if (std::ranges::count(geojson_keys, member.key()) == 0)
+      other_members[member.key()] = member.value();
+  }
+  const json& properties = get_member(object, "properties");
+  if (!properties.empty()) factory.check_unread_members(location, other_members);
+  GeometryReader(factory.make_record(location, properties.empty() ? other_members : properties),
+                 sites)
       .add_geometry(object.contains("geometry") ? object["geometry"] : object);
 }
 

@@ -52,7 +52,7 @@ using ElementVisitor =
 class ObjectExtractor : public nlohmann::json_sax<json> {
  public:
   /// Returns the root without those elements. `text` starts at `first_line` of `file`. Throws
-  /// `InputError` unless it is one JSON value.
+  /// `InputError` unless it is one JSON value. Without `visit`, it removes nothing.
   static json parse_document(const TextFile& file, std::string_view text, std::size_t first_line,
                              const ElementVisitor& visit) {
     ObjectExtractor extractor(file, text, first_line, visit);
@@ -122,7 +122,7 @@ class ObjectExtractor : public nlohmann::json_sax<json> {
                       max_nesting_depth, max_held_value_count));
     }
     const bool is_record_list =
-        value.is_array() && std::ranges::all_of(open_values_, can_contain_record_list);
+        visit_ && value.is_array() && std::ranges::all_of(open_values_, can_contain_record_list);
     open_values_.push_back(
         {std::move(value), find_current_line(), held_value_count_++, is_record_list});
     return true;
@@ -141,6 +141,14 @@ class ObjectExtractor : public nlohmann::json_sax<json> {
     } else if (parent.value.is_array()) {
       parent.value.push_back(std::move(child.value));
     } else {
+      // Keys such as `//` and `_comment` stand for comments.
+      const bool is_comment = child.value.is_string() && parent.key.find_first_of("/#_") == 0;
+      if (const auto member = parent.value.find(parent.key);
+          member != parent.value.end() && *member != child.value && !is_comment) {
+        reject_input(file_.format_location(child.line),
+                     fmt::format("the key \"{}\" occurs twice in one object, with different values",
+                                 abbreviate_text(parent.key)));
+      }
       parent.value[parent.key] = std::move(child.value);
     }
     return true;
@@ -183,6 +191,9 @@ class DocumentReader {
       records_.skip_annotation(outline.list_lines.begin()->second,
                                "is in an array inside another record; no such array is read");
     }
+    // The arrays are parts of records, whose unused fields are checked.
+    if (outline.has_elements)
+      outline.root = ObjectExtractor::parse_document(file_, text, first_line, {});
     if (form == Form::single) return emit_record(first_line, outline.root);
     for (const auto& member : outline.root.items()) {
       if (!member.value().is_object()) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "scenario/coordinates.hpp"
+#include "scenario/quantities.hpp"
 
 namespace skylease::input {
 
@@ -12,6 +13,8 @@ using nlohmann::json;
 
 Record JsonRecordFactory::make_record(const std::string& location, const json& object) {
   load_members(object);
+  // `columns` can name the members of `object`, and of the objects directly in it.
+  check_unread_members(location, object, /*read_depth=*/2);
   std::vector<std::optional<std::size_t>> indexes(columns_.size());
   for (std::size_t column = 0; column < columns_.size(); ++column) {
     if (!matches_[column].indexes.empty()) indexes[column] = matches_[column].indexes.front();
@@ -39,6 +42,17 @@ Record JsonRecordFactory::make_record(const std::string& location, const json& o
     record.has_uncertain_axes |= columns_[column].is_small_number && !match.is_certain;
   }
   return record;
+}
+
+void JsonRecordFactory::check_unread_members(const std::string& location, const json& value,
+                                             int read_depth) {
+  if (!value.is_structured()) return;
+  for (const auto& member : value.items()) {
+    if (value.is_object() && read_depth <= 0 && !member.value().is_object())
+      records_.check_unused_name(location, columns_, member.key());
+    if (member.key() != "coordinates")
+      check_unread_members(location, member.value(), value.is_object() ? read_depth - 1 : 0);
+  }
 }
 
 RecordEvidence JsonRecordFactory::classify_object(const json& object) {
@@ -71,9 +85,12 @@ void JsonRecordFactory::load_members(const json& object) {
   member_values_.clear();
   const auto add_group = [&](const std::string& key, const json& parent) {
     const std::size_t first_index = names.size();
+    // The direction is a part of the name, so that `uplink.min_rate_kbps` is no downlink rate.
+    const bool is_uplink = !key.empty() && is_uplink_key(key);
     for (const auto& member : parent.items()) {
       if (member.value().is_object()) continue;
-      names.push_back(member.key());
+      names.push_back(is_uplink && !is_uplink_key(member.key()) ? key + "." + member.key()
+                                                                : member.key());
       member_values_.push_back(&member.value());
     }
     groups.push_back({key, first_index, names.size() - first_index});
@@ -131,7 +148,14 @@ bool JsonRecordFactory::is_position_group(const MemberGroup& group) const {
 
 std::string JsonRecordFactory::format_path(std::size_t index) const {
   const auto group = std::ranges::upper_bound(groups_, index, {}, &MemberGroup::first_index) - 1;
-  return group->key.empty() ? member_names_[index] : group->key + "." + member_names_[index];
+  const std::string& name = member_names_[index];
+  return group->key.empty() || name.starts_with(group->key + ".") ? name : group->key + "." + name;
+}
+
+bool JsonRecordFactory::is_uplink_key(const std::string& key) {
+  const auto [entry, is_new] = uplink_keys_.try_emplace(key);
+  if (is_new) entry->second = states_uplink(key);
+  return entry->second;
 }
 
 std::string JsonRecordFactory::format_value(std::size_t index) const {

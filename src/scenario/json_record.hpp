@@ -1,6 +1,7 @@
 // Converts JSON objects to records.
 #pragma once
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <span>
@@ -20,6 +21,10 @@ class JsonRecordFactory {
   /// Returns the members of `object`, or else of the objects directly in it, that the columns name.
   /// A null member is an empty field. A field on which nested objects disagree is ambiguous.
   Record make_record(const std::string& location, const nlohmann::json& object);
+  /// Throws `InputError` if a member of `value` below `read_depth` levels of objects, or in an
+  /// array, states a rate or radius.
+  void check_unread_members(const std::string& location, const nlohmann::json& value,
+                            int read_depth = 0);
   RecordEvidence classify_object(const nlohmann::json& object);
   /// Returns true if any record had the field `key`.
   bool has_found_column(const std::string& key) const { return found_keys_.contains(key); }
@@ -50,10 +55,12 @@ class JsonRecordFactory {
   bool is_position_group(const MemberGroup& group) const;
   std::string format_path(std::size_t index) const;
   std::string format_value(std::size_t index) const;
+  bool is_uplink_key(const std::string& key);
 
   std::span<const Column> columns_;
   RecordList& records_;
   std::set<std::string> found_keys_;
+  std::map<std::string, bool> uplink_keys_;  ///< A cache of `states_uplink`.
   // The following describe the last object.
   std::vector<MemberGroup> groups_;
   std::vector<std::string> member_names_;

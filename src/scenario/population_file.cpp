@@ -83,6 +83,7 @@ void add_users(const TableReader& table, std::span<const Feature> features, Popu
   if (spec.places.empty())
     reject_unusable_file(table, std::span(skipped).subspan(first_skipped_index));
   spec.count = spec.places.size();
+  spec.spread_km = 0;
 }
 
 void add_places_and_routes(std::span<Feature> features, PopulationSpec& spec) {
@@ -118,7 +119,6 @@ void read_population_file(const TableReader& table, PopulationSpec& spec, Scenar
                                    features.size()));
     }
     table.forbid_keys({"vehicles"}, "each record of the file is one user with its own position");
-    spec.spread_km = 0;
     add_users(table, features, spec, scenario);
   } else if (has_unweighted_points && !table.has_key("vehicles") &&
              (spec.count == features.size() ||

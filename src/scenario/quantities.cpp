@@ -139,14 +139,48 @@ const Unit& find_column_unit(const Column& column, const std::string& heading,
   return stated != nullptr ? *stated : *selected;
 }
 
+bool states_uplink(const std::string& heading) {
+  static const boost::regex uplink(R"( (uplink|upload|upstream|up|return|ul|tx) )");
+  return boost::regex_search(split_words(heading), uplink);
+}
+
+void check_unused_angle_heading(const Column& column, const std::string& heading,
+                                std::span<const std::string> header, std::string_view location) {
+  static const boost::regex part(
+      R"(^ +(lat|latitude|lon|lng|long|longitude) (min|sec)(ute|ond)?s? +$)");
+  static const boost::regex upper_bound(R"(^ +(lat|latitude) max +$)");
+  const auto is_upper_bound = [](const std::string& each) {
+    return boost::regex_match(split_words(each), upper_bound);
+  };
+  if (!boost::regex_match(split_words(heading), part) ||
+      find_heading(column.ignored_names, {}, {&heading, 1}) ||
+      std::ranges::any_of(header, is_upper_bound)) {
+    return;
+  }
+  reject_input(location, fmt::format("the column \"{0}\" can have the minutes or seconds of an "
+                                     "angle, and is unused; write each angle in one field, such as "
+                                     "1 54 00 S, or set columns.ignored = [\"{0}\"]",
+                                     abbreviate_text(heading)));
+}
+
 void check_unused_heading(const Column& column, const std::string& heading,
                           std::string_view location) {
   static const boost::regex rate(
       R"( ([kmgt]?bps|[kmgt]bits?|[kmgt]b s|bandwidth|bit ?rate|throughput|cir|mir)"
       R"(|(min|max|minimum|maximum|guaranteed|committed|peak|data) ?rate) )");
   static const boost::regex radius(R"( radius | range (k?m|mi|miles|meters|metres) |^ +range +$)");
+  // The quantity's name, and then a unit that is not supported.
+  static const boost::regex range(
+      R"(^range\W*[(\[]|^range[\W_]+(nmi?|sm|ft|feet|yd|yards|kms|nautical.*)$)",
+      boost::regex::icase);
+  static const boost::regex capacity(R"(^capacity\W*[(\[]|^capacity[\W_]+[kmgt](b\w*)?$)",
+                                     boost::regex::icase);
   const bool states_rate = is_rate(column.key);
-  if (!boost::regex_search(split_words(heading), states_rate ? rate : radius) ||
+  const bool has_unknown_unit =
+      (!states_rate || column.key.starts_with("capacity")) &&
+      boost::regex_search(abbreviate_text(heading), states_rate ? capacity : range);
+  if (!(has_unknown_unit ||
+        boost::regex_search(split_words(heading), states_rate ? rate : radius)) ||
       find_heading(column.ignored_names, {}, {&heading, 1})) {
     return;
   }

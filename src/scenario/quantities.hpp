@@ -35,6 +35,14 @@ std::vector<std::pair<std::string, const Unit*>> list_unit_keys(const Column& co
 const Unit& find_column_unit(const Column& column, const std::string& heading,
                              std::string_view location);
 
+/// Whether a word of `heading` names the uplink.
+bool states_uplink(const std::string& heading);
+
+/// Throws an `InputError` at `location` if `heading` of `header`, which no column uses, can have a
+/// part of the coordinate `column`.
+void check_unused_angle_heading(const Column& column, const std::string& heading,
+                                std::span<const std::string> header, std::string_view location);
+
 /// Throws an `InputError` at `location` if `heading`, which no column uses, states a value of the
 /// dimension of `column`.
 void check_unused_heading(const Column& column, const std::string& heading,

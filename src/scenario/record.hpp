@@ -75,6 +75,8 @@ struct Record {
   /// True if `lat` or `lon` has a fallback name or is in a nested object, and can therefore mean
   /// something other than the record's position.
   bool has_uncertain_axes = false;
+  /// True for the headings `NS` and `EW`, which also have other meanings.
+  bool has_uncertain_hemispheres = false;
   /// The error message for each field that has several values. `fields` has the first value.
   boost::container::flat_map<std::string, std::string, std::less<>> ambiguities;
   /// Fields whose point is a decimal mark regardless of `has_decimal_comma`.

@@ -66,13 +66,17 @@ void RecordList::resolve_units(const std::string& location, std::span<const Colu
     }
   }
   for (std::size_t index = 0; index < names.size(); ++index) {
-    if (std::ranges::count(indexes, std::optional(index)) > 0 ||
-        !checked_unused_names_.insert(names[index]).second) {
-      continue;
-    }
-    for (const Column& column : columns) {
-      if (column.unit != nullptr) check_unused_heading(column, names[index], location);
-    }
+    if (std::ranges::count(indexes, std::optional(index)) == 0)
+      check_unused_name(location, columns, names[index], names);
+  }
+}
+
+void RecordList::check_unused_name(const std::string& location, std::span<const Column> columns,
+                                   const std::string& name, std::span<const std::string> header) {
+  if (!checked_unused_names_.insert(name).second) return;
+  for (const Column& column : columns) {
+    if (column.unit != nullptr) check_unused_heading(column, name, location);
+    if (column.key == "lat") check_unused_angle_heading(column, name, header, location);
   }
 }
 
@@ -91,8 +95,11 @@ Record RecordList::select_fields(std::string location, std::span<const Column> c
   Record record{.location = std::move(location), .conversions = conversions_};
   record.fields.reserve(std::ranges::count_if(indexes, &std::optional<std::size_t>::has_value));
   for (std::size_t column = 0; column < columns.size(); ++column) {
-    if (const auto index = indexes[column])
-      record.fields.emplace(columns[column].key, get_field(*index));
+    const auto index = indexes[column];
+    if (!index) continue;
+    record.fields.emplace(columns[column].key, get_field(*index));
+    record.has_uncertain_hemispheres |= columns[column].key.ends_with("_hemisphere") &&
+                                        *index < names.size() && names[*index].size() == 2;
   }
   constexpr std::size_t max_sampled_record_count = 100;
   if (sampled_record_count_ == max_sampled_record_count) return record;

@@ -41,6 +41,9 @@ class RecordList {
                        std::span<const std::optional<std::size_t>> indexes,
                        std::span<const std::string> names,
                        const std::function<std::string(std::size_t)>& get_field);
+  /// Throws `InputError` if `name`, which no column uses, states a value that `columns` could use.
+  void check_unused_name(const std::string& location, std::span<const Column> columns,
+                         const std::string& name, std::span<const std::string> header = {});
 
   std::vector<Record>& get_records() { return records_; }
   /// Excludes annotations.

@@ -77,14 +77,33 @@ void read_service(const TableReader& table, PopulationSpec& spec) {
   }
   read_uplink_fraction(table, spec);
   const bool has_uplink = spec.min_uplink_kbps > 0;
-  if (has_uplink && !table.has_key("min_rate_kbps") && !table.has_key("min_rate_share"))
-    spec.min_rate_kbps = 0;
+  if (has_uplink && !table.has_key("min_rate_kbps")) spec.min_rate_kbps = 0;
   const bool has_rate = has_uplink || (table.has_key("min_rate_kbps") && spec.min_rate_kbps > 0);
   spec.min_rate_share =
       table.read_number("min_rate_share", probability_range).value_or(has_rate ? 1 : 0);
   if (spec.min_rate_share > 0 && spec.min_rate_kbps < 1 &&
       (!has_uplink || spec.min_rate_kbps > 0)) {
     table.reject_key("min_rate_kbps", "expected at least 1 unless min_rate_share = 0");
+  }
+}
+
+/// A record without a minimum gets the population's, which must not override the record's limit.
+void check_listed_rate_limits(const TableReader& table, const PopulationSpec& spec) {
+  for (std::size_t index = 0; index < spec.listed_users.size(); ++index) {
+    const ListedUser& user = spec.listed_users[index];
+    const auto check_limit = [&](const RateKeys& keys, double min_kbps, double max_kbps) {
+      const auto problem = find_rate_limit_problem(keys, min_kbps, max_kbps);
+      if (!problem) return;
+      const LatLon& position = spec.places[index].position;
+      table.reject_key("path", fmt::format("the user \"{}\" at {}, {} has {} = {}: {}, the "
+                                           "population's minimum. Give the record its own",
+                                           user.name, position.lat_deg, position.lon_deg,
+                                           keys.maximum, max_kbps, *problem));
+    };
+    if (!user.min_rate_kbps)
+      check_limit(downlink_keys, spec.min_rate_kbps, user.max_rate_kbps.value_or(0));
+    if (!user.min_uplink_kbps)
+      check_limit(uplink_keys, spec.min_uplink_kbps, user.max_uplink_kbps.value_or(0));
   }
 }
 
@@ -190,6 +209,7 @@ void read_populations(const Documents& documents, Scenario& scenario) {
                      spec.max_rate_kbps);
     check_rate_limit(table, uplink_keys, has_minimums ? spec.min_uplink_kbps : 0,
                      spec.max_uplink_kbps);
+    if (has_minimums) check_listed_rate_limits(table, spec);
     read_traffic(table, spec);
   }
 }

@@ -72,6 +72,68 @@ TEST_F(QuantityColumnsTest, RadiusIsUsedInTheUnitOfItsHeading) {
   EXPECT_EQ(load_radius_km("radius_mi", "10"), 16.09344);
 }
 
+TEST_F(QuantityColumnsTest, UnsupportedUnitOrPartOfAnAngleIsRefusedUnlessIgnored) {
+  const std::pair<std::string, std::string> cases[] = {
+      {"ground_cells", "Range (NM)"}, {"ground_cells", "range_ft"}, {"gateways", "Capacity (Gb)"},
+      {"gateways", "capacity_gb"},    {"ground_cells", "lat_min"},  {"populations", "lonSeconds"}};
+  for (const auto& [section, heading] : cases) {
+    EXPECT_THAT(get_error(make_text(section, heading, "30")), HasSubstr('"' + heading + '"'));
+    EXPECT_EQ(
+        get_error(make_text(section, heading, "30", "columns.ignored = ['" + heading + "']\n")),
+        "no error");
+  }
+  EXPECT_EQ(get_error(make_text("populations", "Capacity (TEU),lat_min,lat_max", "9,41,42")),
+            "no error");
+}
+
+TEST_F(QuantityColumnsTest, PopulationsMinimumDoesNotRaiseAListedLimit) {
+  EXPECT_THAT(get_error(make_text("populations", "max_rate_kbps", "100", "min_rate_kbps = 500\n")),
+              HasSubstr("has max_rate_kbps = 100"));
+  EXPECT_EQ(
+      load_user("min_rate_kbps,max_rate_kbps", "50,100", "min_rate_kbps = 500\n").max_rate_kbps,
+      100);
+}
+
+TEST_F(QuantityColumnsTest, CountKeepsListedUsersAtTheirPositions) {
+  EXPECT_EQ(
+      load_text(make_text("populations", "name", "A", "count = 1\n")).populations[0].spread_km, 0);
+}
+
+TEST_F(QuantityColumnsTest, ShareOfUplinkMinimumsAddsNoDownlinkMinimum) {
+  EXPECT_EQ(load_text(minimal_toml + "min_uplink_kbps = 16\nmin_rate_share = 1\n")
+                .populations[0]
+                .min_rate_kbps,
+            0);
+}
+
+TEST_F(QuantityColumnsTest, JsonRateIsUsedInItsDirectionOrRefused) {
+  const auto make_json_text = [&](const std::string& content) {
+    directory_.write_file("sites", content);
+    return "[[populations]]\npath = 'sites'\n" + minimal_toml;
+  };
+  const auto read_user = [&](const std::string& content) {
+    return load_text(make_json_text(content)).populations[0].listed_users.at(0);
+  };
+  EXPECT_EQ(read_user(R"([{"lat": 1, "lon": 9, "downlink": {"min_rate_kbps": 20},
+                           "uplink": {"min_rate_kbps": 5, "max_rate_kbps": 30}}])"),
+            (ListedUser{.min_rate_kbps = 20, .min_uplink_kbps = 5, .max_uplink_kbps = 30}));
+  EXPECT_EQ(read_user(R"([{"name": "A", "min_rate_kbps": 5,
+                           "geometry": {"type": "Point", "coordinates": [9, 1]}}])"),
+            (ListedUser{.name = "A", .min_rate_kbps = 5}));
+  for (const std::string members :
+       {R"("contract": {"sla": {"min_rate_kbps": 5}})", R"("plans": [{"min_rate_kbps": 5}])",
+        R"("uplink_plan": {"min_rate_kbps": 5})",
+        R"("min_rate_kbps": 5, "properties": {"name": "A"},
+           "geometry": {"type": "Point", "coordinates": [9, 1]})"}) {
+    const std::string record = R"({"lat": 1, "lon": 9, )" + members + "}";
+    for (const std::string& content : {record, "[" + record + "]"})
+      EXPECT_THAT(get_error(make_json_text(content)), HasSubstr("states a rate")) << content;
+  }
+  EXPECT_THAT(
+      get_error(make_json_text(R"({"A": {"lat": 1, "lon": 9}, "A": {"lat": 2, "lon": 9}})")),
+      HasSubstr("\"A\" occurs twice"));
+}
+
 TEST_F(QuantityColumnsTest, EachJsonObjectHasItsOwnUnit) {
   const std::string text = make_text("ground_cells", "", "");
   directory_.write_file("sites", R"([{"lat": 1, "lon": 2, "radius_m": 300},
