@@ -12,4 +12,4 @@ replica of each slot. Such a candidate is in every earlier membership too, and t
 **Tests.** `MembershipTest.GroupIsCreatedWithTheReplacementOfAMemberThatNeverRan`, `ReplacementsDuringTheCreationOfAGroupLeaveOneLog`,
 `test_split_ends_after_a_lost_machine_is_retired`.
 
-**Limit.** If the machine fails between its first vote and the first commit, about one round trip, the new region needs `recover`. It has no data to lose.
+A failure between the first vote and the first commit has [its own entry](new-region-loses-member-after-its-vote.md).

@@ -49,6 +49,7 @@ void MemberReplacer::request_replacements(Epoch epoch, bool is_group_unused, Tim
   if (replica_.is_ready() && network_.get_controller(*network_.find_placement(address_)).is_removed)
     replica_.resign_leadership(now);
   if (is_group_unused) replica_.set_founding_membership(latest);
+  if (region.first_epoch == Region::inactive) replica_.replace_founding_members(latest);
   replace_removed_members(network_, region, replica_, now);
 }
 

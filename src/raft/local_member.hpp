@@ -49,6 +49,7 @@ struct LocalMember {
   /// After a forced recovery, this applies until the log has an entry of `forced_term` or later.
   Membership forced_membership;
   Term forced_term = 0;
+  bool replaces_founding_members = false;  ///< That, and no recovery, has forced the membership.
 };
 
 }  // namespace skylease::raft

@@ -89,6 +89,7 @@ void Replica::State::handle_append(std::size_t sender_index, const wire::Message
     follower.reset();
     return election.handle_step_down(sender_index, now);
   }
+  if (std::exchange(member.replaces_founding_members, false)) member.forced_term = 0;
   if (!follower) follower.emplace(member, sender_index, now);
   if (follower->contradicts_committed_log(message.append())) {
     spdlog::warn(
@@ -268,6 +269,29 @@ void Replica::set_founding_membership(const Membership& membership) {
   member.forced_term = initial_term;
 }
 
+// A candidate that is not voting needs every member, and those that it keeps are a majority of the
+// membership in its log. A leader's message ends this, before the replica can become voting.
+void Replica::replace_founding_members(const Membership& membership) {
+  LocalMember& member = state_->member;
+  const LogPosition position = member.get_log().get_last_position();
+  if (member.voting || get_leader() || position.index == 0 ||
+      (position.term < member.forced_term && !member.replaces_founding_members))
+    return;
+  const Membership& logged = member.get_membership(position.index);
+  const auto kept_count = std::ranges::count_if(
+      logged.slots, [&](std::size_t index) { return membership.contains(index); });
+  // An outdated caller can lack a replacement that the log has.
+  const bool is_later =
+      std::ranges::equal(logged.slots, membership.slots, std::less_equal()) &&
+      (!logged.joining || logged.joining->member_index <= membership.slots[logged.joining->slot]);
+  if (logged == membership || !is_later || !membership.contains(member.options.member_index) ||
+      std::cmp_less(kept_count, get_majority_count(logged.slots.size())))
+    return;
+  member.forced_membership = membership;
+  member.forced_term = position.term + 1;
+  member.replaces_founding_members = true;
+}
+
 bool Replica::is_member() const { return state_->member.find_own_slot().has_value(); }
 
 const Membership& Replica::get_membership() const { return state_->member.get_membership(); }
@@ -287,6 +311,7 @@ void Replica::force_recovery(Term min_term, bool is_voting, const Membership& me
   SKYLEASE_ASSERT(membership.slots.size() == member.options.member_count);
   member.forced_membership = membership;
   member.forced_term = min_term;
+  member.replaces_founding_members = false;
   member.replaced = false;
   member.voting = is_voting;
   member.storage.clear_data_lost();

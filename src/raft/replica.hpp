@@ -82,6 +82,10 @@ class Replica {
   /// With `is_group_unused`, makes `membership` apply while the log is empty, so that the group can
   /// be created without a member that was replaced before it ever ran.
   void set_founding_membership(const Membership& membership);
+  /// Makes a replica without a leader campaign with `membership`, so that the creation of a group
+  /// survives the loss of a member after its vote. Requires that no other membership can have
+  /// committed data that anything depends on.
+  void replace_founding_members(const Membership& membership);
   /// False until this replica's log makes it a member, and once it knows that it was replaced.
   bool is_member() const;
   /// Returns the last membership in the log. These references are valid until the next event.

@@ -77,7 +77,10 @@ std::optional<LayoutChange> choose_layout_change(const Network& network,
   for (const auto& [id, answer] : answers) {
     if (!answer.is_ready_leader()) continue;
     const RegionId region = network.get_controller(id).region;
-    if (may_activate && network.get_region(region).first_epoch == Region::inactive) {
+    // Until its activation, a group may elect a leader with its latest replicas instead of its
+    // members. No user may depend on another membership.
+    if (may_activate && network.get_region(region).first_epoch == Region::inactive &&
+        !find_unfinished_move(network, network.get_region(region), now)) {
       return LayoutChange{
           LayoutAction::activate_region, now + activation_delay, {}, to_index(region)};
     }

@@ -104,6 +104,24 @@ TEST(MembershipTest, ReplacementsDuringTheCreationOfAGroupLeaveOneLog) {
   }
 }
 
+TEST(MembershipTest, GroupIsCreatedWithTheReplacementOfAMemberThatFailedAfterItsVote) {
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    const std::size_t member_count = seed % 2 == 0 ? 3 : 5;
+    TestGroup group({.seed = seed,
+                     .member_count = member_count,
+                     .loss_probability = 0.1,
+                     .is_group_unused = true,
+                     .is_inactive = true});
+    ASSERT_TRUE(group.run_until([&] { return group.get_replica(0).get_term() > 1; }, 9s));
+    group.run_for(from_seconds(group.get_random().draw_uniform(0, 0.5)));
+    const std::size_t slot = group.get_random().draw_index(member_count);
+    group.get_member(slot).kill_process();
+    group.run_for(from_seconds(group.get_random().draw_uniform(0, 1)));
+    group.replace_member(slot);
+    EXPECT_TRUE(group.run_until_converged(20s) && group.commit_entries(1)) << "seed " << seed;
+  }
+}
+
 TEST(MembershipTest, DelayedVoteResponseWithALostMembershipReplacesNoMember) {
   TestGroup lost_group({.member_count = 3});
   std::optional<Datagram> response;

@@ -33,6 +33,7 @@ struct GroupOptions {
   bool delay_per_pair = false;
   bool is_group_unused = false;  ///< See `Options`, like the next.
   Duration timeout_extension{};
+  bool is_inactive = false;  ///< The members call `replace_founding_members`.
 };
 
 struct Datagram {

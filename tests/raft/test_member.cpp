@@ -100,6 +100,8 @@ void TestMember::handle_timer() {
     replica_->request_replacement({slot++, index}, read_clock());
   }
   replica_->set_founding_membership(group_.get_target_membership());
+  if (group_.get_options().is_inactive)
+    replica_->replace_founding_members(group_.get_target_membership());
   replica_->handle_timer(read_clock());
   finish_event();
   check_invariant(process_.next_timer > group_.get_time(), "handle_timer advances the timer");
