@@ -161,7 +161,7 @@ def test_launcher_works_while_opening_the_log_of_a_node_hangs(cluster):
     with block_writes(cluster.directory / "logs/gateway-1.log"):
         cluster.run_command("fault", "kill", "gateway:b", "duration_s=0")
         check_launcher_works(cluster)
-        assert "gateway:b" in cluster.get_status()["nodes_down"]
+        wait_until(lambda: not cluster.get_status()["nodes_down"])
 
 
 def test_launcher_works_while_a_killed_replica_does_not_exit(cluster):

@@ -71,7 +71,8 @@ class HistoryRecorder::File {
 
 HistoryRecorder::HistoryRecorder(TaskThread& thread, Role role, const std::filesystem::path& path)
     : thread_(thread), role_(role), file_(std::make_shared<File>(path)) {
-  file_->append_bytes(std::exchange(encoded_rows_, {}));
+  submit_encoded_rows();
+  thread_.wait_for_task(last_sequence_, file_creation_timeout);
 }
 
 void HistoryRecorder::write_due_rows(Time now, bool has_timer) {

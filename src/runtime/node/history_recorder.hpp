@@ -9,6 +9,9 @@
 
 namespace skylease::runtime {
 
+/// After this time, a node starts although the disk has not created its log or its record file.
+inline constexpr Duration file_creation_timeout = 1s;
+
 /// Decides when the rows of a node process reach its record file, and writes them on `thread`.
 /// An I/O error is logged and discards the rest of that file, so a full disk does not stop service.
 class HistoryRecorder {

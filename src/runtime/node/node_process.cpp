@@ -116,9 +116,14 @@ void run_node_process(const NodeProcessOptions& options, RoleAdapter& adapter) {
           fmt::format("skylease-{}", node_command_names[to_index(address.role)]).c_str());
 
   const ClusterDirectory directory(options.output_directory);
-  if (options.supervised) redirect_output_to_log(directory.get_log_path(address));
   const FileDescriptor replica_lock = lock_replica(directory, address);
   TaskThread output_thread(max_output_backlog_bytes);
+  if (options.supervised) {
+    const auto open_log = [path = directory.get_log_path(address)] {
+      redirect_output_to_log(path);
+    };
+    output_thread.wait_for_task(output_thread.submit_task(0, open_log), file_creation_timeout);
+  }
   const BackgroundLogging logging(output_thread);
 
   std::unique_ptr<ControlChannel> launcher;
