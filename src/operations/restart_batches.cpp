@@ -32,23 +32,23 @@ Footprint get_footprint(const Network& network, AccessNodeId node, Time time) {
 Nodes take_restart_batch(const Network& network, Time time, Nodes& access_nodes,
                          std::size_t max_busy_count) {
   std::vector<Footprint> footprints;
-  const auto try_add_footprint = [&](const NodeState& node) {
+  Nodes batch;
+  std::size_t idle_count = 0;
+  // An idle node that overlaps a busy one of the batch can be the alternative of its users.
+  std::ranges::stable_partition(access_nodes,
+                                [](const NodeState& node) { return node.has_flag("links"); });
+  for (NodeState& node : std::exchange(access_nodes, {})) {
     const Footprint added =
         get_footprint(network, to_id<AccessNodeId>(node.get_address().index), time);
     const auto overlaps_added = [&](const Footprint& other) {
       return get_surface_distance_km(added.centre, other.centre) <
              added.radius_km + other.radius_km;
     };
-    if (footprints.size() == max_busy_count || std::ranges::any_of(footprints, overlaps_added))
-      return false;
-    footprints.push_back(added);
-    return true;
-  };
-  Nodes batch;
-  std::size_t idle_count = 0;
-  for (NodeState& node : std::exchange(access_nodes, {})) {
+    const bool is_busy = node.has_flag("links");
     const bool fits =
-        node.has_flag("links") ? try_add_footprint(node) : idle_count++ < max_idle_count;
+        std::ranges::none_of(footprints, overlaps_added) &&
+        (is_busy ? footprints.size() < max_busy_count : idle_count++ < max_idle_count);
+    if (fits && is_busy) footprints.push_back(added);
     (fits ? batch : access_nodes).push_back(std::move(node));
   }
   return batch;

@@ -38,5 +38,20 @@ TEST(RestartBatchesTest, BusyNodesOfABatchCoverNoCommonPoint) {
   EXPECT_LT(batch_count, 25);
 }
 
+TEST(RestartBatchesTest, BatchSparesTheIdleAlternativesOfABusyNode) {
+  const Network network = Deployment(make_fault_scenario()).network;
+  const Vec3 point = network.cells[0].position;
+  Nodes remaining;
+  for (std::uint32_t index = 0; index < network.satellites.size(); ++index) {
+    if (is_above_mask(*compute_satellite_frame(network, to_id<AccessNodeId>(index), 0s), point))
+      remaining.push_back({.key = to_filter_key({Role::access_node, index})});
+  }
+  ASSERT_GE(remaining.size(), 2);
+  remaining.back().metrics["links"] = 1;
+  const Nodes batch = take_restart_batch(network, 0s, remaining, 64);
+  ASSERT_EQ(batch.size(), 1);
+  EXPECT_TRUE(batch.front().has_flag("links"));
+}
+
 }  // namespace
 }  // namespace skylease::operations
