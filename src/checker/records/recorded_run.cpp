@@ -23,9 +23,23 @@ Scenario parse_stored_scenario(const OutputDirectory& directory, std::string_vie
   }
 }
 
+/// A machine without history in a window counts with the nodes of its newest segment. Those include
+/// the terminal hosts that a higher `--customer-hosts` has added since.
+void remove_later_hosts(const Network& network, RunHistory& history) {
+  std::erase_if(history.unrecorded_hosts, [&](std::uint32_t index) {
+    const NodeAddress host{Role::terminal_host, index};
+    if (network.contains_node(host)) return false;
+    std::erase_if(history.files, [&](const RecordFile& file) { return file.node == host; });
+    std::erase_if(history.summary.faults,
+                  [&](const FaultRecord& fault) { return fault.node == host; });
+    return true;
+  });
+}
+
 RecordedRun make_recorded_run(Scenario scenario, RunHistory history) {
   World world = make_world(scenario);
   Network network = make_network(scenario, world);
+  remove_later_hosts(network, history);
   add_external_users(history, network, world);
   RecordedRun run{std::move(scenario), std::move(world), std::move(network), std::move(history)};
   std::ranges::move(describe_missing_machines(run),
