@@ -39,7 +39,7 @@ The cost: a move in region 0 does not end while the registry has no quorum. Mach
 `recover --region 0` now needs `recover --registry` beside it. Three layout tests found that.
 
 Not handled: a `recover` of region 0 that loses a move which the registry has kept, without a `recover` of the registry. Its membership then names
-a replica that the layout lacks.
+a replica that the layout lacks. That has been [impossible](bugs/recovered-region-loses-move.md) since the layout is in the registry.
 
 ## The API
 

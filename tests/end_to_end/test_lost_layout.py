@@ -4,7 +4,7 @@ import os
 import signal
 import time
 
-from lasting_cluster import start_hosts
+from lasting_cluster import Cluster, start_hosts, write_scenario
 from layout_recovery import list_replica_names, recover_empty_machines, run_without_waiting
 from process_cluster import wait_until
 
@@ -74,3 +74,21 @@ def test_running_machine_discards_a_lost_split_and_its_replicas(make_hosts, tmp_
     wait_until(lambda: list(stale.directory.glob("data/controller-3.before-epoch-*/raft.log")))
     wait_for_equal_layouts(hosts, ["controller:0.0", "controller:0.2", "controller:0.3"])
     assert len(stale.get_status()["regions"]) == 1
+
+
+def test_recovery_of_only_region_0_keeps_a_move_that_its_logs_have_lost(program, tmp_path):
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
+        cluster.start_cluster()
+        cluster.wait_until_healthy()
+        log_path = cluster.directory / "data/controller-0/raft.log"
+        log_before_move = log_path.read_bytes()
+        cluster.run_command("move", "0.2")
+        cluster.run_command("fault", "kill", "controller:0.0")
+        log_path.write_bytes(log_before_move)
+        cluster.run_command("fault", "kill", "controller:0.1", "controller:0.3", "disk=empty")
+        cluster.run_command("fault", "heal", "controller:*")
+        wait_until(lambda: not cluster.get_status()["nodes_down"])
+        cluster.run_command("recover", "--region", 0, "--accept-data-loss")
+        wait_for_equal_layouts({"": cluster},
+                               ["controller:0.0", "controller:0.1", "controller:0.3"])
+        cluster.run_command("move", "0.3")
