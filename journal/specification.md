@@ -37,7 +37,7 @@ The phase therefore lists the *obsolete* keys, and a key can sign only after a v
 
 ## Limits
 
-- A manifest that is appended in time can commit late, if the registry loses its quorum at that moment. The update then takes effect without its lead.
+- A manifest that is appended in time can commit late, if the registry loses its quorum at that moment. The update then takes effect without its lead. [No protocol avoids that](bugs/apply-ignores-silent-machine.md).
 - A layout change that region 0 had committed under an earlier format, and that no launcher had stored, is dropped by the upgrade. No command had confirmed it.
 - The search has no diverged caches, and no first join of a machine. End-to-end tests cover those.
 
@@ -82,7 +82,7 @@ The leader runs [`get_next_action`](../src/specification/procedures.hpp), a func
 | A replica replaces a member | All machines that answer have applied the layout |
 | The replaced replica is removed | Its group has committed the replacement |
 | A region splits by itself | It is large enough, and all machines that take controllers answer |
-| A new region gets users | It has a leader, and all machines that may serve have applied the layout |
+| A new region gets users | It has a leader and no unfinished move, and all machines that may serve have applied the layout |
 | Nodes sign with a new key | It is the newest one of every machine in use |
 | Nodes drop a key | No machine in use signs with it, or has it as its newest |
 

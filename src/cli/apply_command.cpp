@@ -1,7 +1,9 @@
 #include <memory>
+#include <thread>
 
 #include "cli/commands.hpp"
 #include "cli/operator_options.hpp"
+#include "core/timing.hpp"
 #include "deployment/deployment.hpp"
 #include "operations/change_check.hpp"
 #include "operations/network_update.hpp"
@@ -74,46 +76,155 @@ Network apply_elements(Scenario scenario, const Network& network, const NetworkU
   return Deployment(std::move(scenario)).network;
 }
 
-/// Returns what the admitted minimums and the bookings lose by `update`. Throws InputError if
-/// anything but new orbital elements causes a loss, unless the update is forced.
-Json check_update(const ApplyArguments& arguments, const operations::ClusterClient& client,
-                  const Deployment& deployment) {
-  const Scenario& scenario = deployment.scenario;
+/// Returns the network of `deployment` without the access nodes of the machines `host_names`.
+Network remove_host_nodes(const Deployment& deployment, std::span<const std::string> host_names,
+                          Epoch epoch) {
+  Scenario scenario = deployment.scenario;
   const Network& network = deployment.network;
-  const Time now = client.get_time();
-  NetworkUpdate update = arguments.update;
-  update.first_epoch = choose_epoch(arguments, scenario.run.start, now);
-  Scenario updated = scenario;
-  const NetworkChanges changes = update_scenario(updated, network, update, now);
-  const Network next = Deployment(std::move(updated)).network;
-  if (std::tie(next.satellites, next.cells, next.gateways) ==
-      std::tie(network.satellites, network.cells, network.gateways))
-    return Json::array();
-
-  const Epoch epoch = update.first_epoch + settling_epochs;
-  const operations::ClusterMinimums sold = operations::read_minimums(client, deployment, epoch);
-  const bool removes_paths = !update.retired_nodes.empty() || !changes.moved_gateways.empty() ||
-                             (!update.shell_file.empty() && !changes.updated_satellites.empty());
-  for (const std::string& problem : sold.problems) {
-    if (!arguments.is_forced && removes_paths)
-      throw InputError(problem + "; repeat the command, or use --force");
-    fmt::print(stderr, "warning: {}\n", problem);
+  for (const NodeAddress node : deployment.nodes) {
+    if (node.role != Role::access_node ||
+        std::ranges::count(host_names, scenario.hosts[deployment.get_host_index(node)].name) == 0)
+      continue;
+    const auto id = to_id<AccessNodeId>(node.index);
+    Lifetime& lifetime =
+        network.is_satellite(id)
+            ? scenario.satellites[&network.get_satellite(id) - network.satellites.data()].lifetime
+            : scenario.ground_cells[&network.get_cell(id) - network.cells.data()].lifetime;
+    lifetime = {.end_epoch = std::min(lifetime.end_epoch, epoch)};
   }
+  return Deployment(std::move(scenario)).network;
+}
+
+/// Throws InputError if the change from `present` to `next` costs minimums their coverage or
+/// capacity for as long as the machines `host_names` are down.
+void check_without_hosts(const Deployment& present, const Deployment& next,
+                         std::span<const std::string> host_names,
+                         const operations::ClusterMinimums& sold, Epoch epoch) {
+  const Epoch removal_epoch = epoch - settling_epochs;
+  forecast::ChangeImpact impact = forecast::assess_network_change(
+      remove_host_nodes(present, host_names, removal_epoch),
+      remove_host_nodes(next, host_names, removal_epoch), present.scenario.tunables, sold.minimums,
+      sold.bookings, epoch);
+  impact.protection_losses.clear();
+  if (impact.is_empty()) return;
+  throw InputError(fmt::format(
+      "host {} does not answer. Without its nodes, after this change,\n{}Nothing was changed. "
+      "Start "
+      "or replace that machine, or use --force",
+      fmt::join(host_names, ", "), render_losses(describe_losses(impact, present.network.start))));
+}
+
+/// An update, computed at `time` from the network of `present`.
+struct PreparedUpdate {
+  PreparedUpdate(const ApplyArguments& arguments, const Deployment& deployment, Time now)
+      : present(deployment), time(now), update(arguments.update), scenario(deployment.scenario) {
+    update.first_epoch = choose_epoch(arguments, scenario.run.start, now);
+    changes = update_scenario(scenario, present.network, update, now);
+  }
+
+  Epoch get_settled_epoch() const { return update.first_epoch + settling_epochs; }
+  bool removes_paths() const {
+    return !changes.retired_satellites.empty() || !changes.retired_cells.empty() ||
+           !changes.moved_gateways.empty() ||
+           (!update.shell_file.empty() && !changes.updated_satellites.empty());
+  }
+  bool has_site_or_shell_file() const {
+    return !update.shell_file.empty() || !update.cell_file.empty() || !update.gateway_file.empty();
+  }
+
+  const Deployment& present;
+  Time time;
+  NetworkUpdate update;
+  Scenario scenario;  ///< After the update.
+  NetworkChanges changes;
+};
+
+struct Losses {
+  Json all;
+  Json planned;  ///< Without those that new orbital elements cause.
+};
+
+Losses forecast_losses(const PreparedUpdate& prepared, const Network& next,
+                       const operations::ClusterMinimums& sold) {
+  const Deployment& present = prepared.present;
   const auto find_losses = [&](const Network& previous) {
-    return describe_losses(forecast::assess_network_change(previous, next, scenario.tunables,
-                                                           sold.minimums, sold.bookings, epoch),
-                           network.start);
+    return describe_losses(
+        forecast::assess_network_change(previous, next, present.scenario.tunables, sold.minimums,
+                                        sold.bookings, prepared.get_settled_epoch()),
+        next.start);
   };
-  Json losses = find_losses(network);
-  if (losses.empty() || arguments.is_forced) return losses;
-  const Json planned_losses = changes.updated_satellites.empty()
-                                  ? losses
-                                  : find_losses(apply_elements(scenario, network, update, now));
-  if (planned_losses.empty()) return losses;
+  const Json losses = find_losses(present.network);
+  if (losses.empty() || prepared.changes.updated_satellites.empty()) return {losses, losses};
+  return {losses, find_losses(apply_elements(present.scenario, present.network, prepared.update,
+                                             prepared.time))};
+}
+
+[[noreturn]] void refuse_update(const NetworkUpdate& update, const Json& losses) {
   throw InputError(fmt::format(
       "after this change,\n{}Nothing was changed. --force applies it anyway{}",
-      render_losses(planned_losses),
+      render_losses(losses),
       update.element_files.empty() ? "" : ", and --elements without other options always applies"));
+}
+
+/// Returns what the admitted minimums and the bookings lose by `prepared`. Throws InputError if
+/// anything but new orbital elements causes a loss, unless the update is forced.
+Json check_update(const PreparedUpdate& prepared, bool is_forced,
+                  const operations::ClusterClient& client,
+                  const operations::SilentHosts& silent_hosts) {
+  const Deployment& present = prepared.present;
+  const Deployment next(prepared.scenario);
+  const auto list_nodes = [](const Network& network) {
+    return std::tie(network.satellites, network.cells, network.gateways);
+  };
+  if (list_nodes(next.network) == list_nodes(present.network)) return Json::array();
+
+  const NetworkUpdate& update = prepared.update;
+  const bool has_only_new_orbits =
+      !prepared.has_site_or_shell_file() && update.retired_nodes.empty() && !update.adds_satellites;
+  if (!silent_hosts.possibly_serving_name.empty() && !has_only_new_orbits && !is_forced) {
+    throw InputError(fmt::format(
+        "host {} does not answer, and without bundles its nodes can still serve with the old "
+        "network; start or retire it, or use --force",
+        silent_hosts.possibly_serving_name));
+  }
+  const Epoch epoch = prepared.get_settled_epoch();
+  const operations::ClusterMinimums sold = operations::read_minimums(client, present, epoch);
+  const bool needs_full_check = !is_forced && prepared.removes_paths();
+  for (const std::string& problem : sold.problems) {
+    if (needs_full_check) throw InputError(problem + "; repeat the command, or use --force");
+    fmt::print(stderr, "warning: {}\n", problem);
+  }
+  const Losses losses = forecast_losses(prepared, next.network, sold);
+  if (!losses.planned.empty() && !is_forced) refuse_update(update, losses.planned);
+  if (needs_full_check && !silent_hosts.names.empty() && !present.scenario.hosts.empty())
+    check_without_hosts(present, next, silent_hosts.names, sold, epoch);
+  return losses.all;
+}
+
+/// As `check_update` for an update that all machines have loaded. It includes the requests that
+/// the registry had tested against the previous network, and that no ledger had yet.
+Json check_committed_update(const PreparedUpdate& prepared,
+                            const operations::ClusterClient& client) {
+  std::this_thread::sleep_for(answer_deadline);
+  operations::ClusterMinimums sold;
+  client.wait_for([&]() -> std::optional<std::string> {
+    sold = operations::read_minimums(client, prepared.present, prepared.get_settled_epoch());
+    if (sold.problems.empty()) return std::nullopt;
+    return sold.problems.front() + " again (the change is committed)";
+  });
+  const Losses losses = forecast_losses(prepared, Deployment(prepared.scenario).network, sold);
+  if (losses.planned.empty()) return losses.all;
+  // Later admissions can depend on any other kind of change.
+  const bool has_only_retirements =
+      !prepared.has_site_or_shell_file() && prepared.update.element_files.empty();
+  if (has_only_retirements && get_epoch(client.get_time()) < prepared.update.first_epoch) {
+    operations::cancel_retirements(client, prepared.present.scenario, prepared.scenario);
+    refuse_update(prepared.update, losses.planned);
+  }
+  throw std::runtime_error(fmt::format(
+      "the change is committed for epoch {}, but with the minimums that were admitted during this "
+      "command,\n{}Release some of them, or undo the change with another `apply`",
+      prepared.update.first_epoch, render_losses(losses.planned)));
 }
 
 void print_changes(const ApplyArguments& arguments, Epoch epoch, const NetworkChanges& changes,
@@ -151,27 +262,32 @@ void print_changes(const ApplyArguments& arguments, Epoch epoch, const NetworkCh
 
 /// Returns false, without effect, if another change of the cluster commits first.
 bool try_apply(const ApplyArguments& arguments, const operations::ClusterClient& client) {
+  const operations::SilentHosts silent_hosts = operations::wait_for_current_network(client);
+  const Deployment present(client.read_scenario());
+  const auto try_commit = [&](const Scenario& scenario, Epoch epoch,
+                              const NetworkChanges& changes) {
+    return operations::try_update_network(
+        client, scenario,
+        scenario.revision != present.scenario.revision ? std::optional(epoch) : std::nullopt,
+        runtime::encode_element_files(changes.element_files));
+  };
+  const Time now = client.get_time();
   NetworkUpdate update = arguments.update;
-  operations::wait_for_current_network(client);
-  Scenario scenario = client.read_scenario();
-  const Deployment deployment(scenario);
-  const Network& network = deployment.network;
-  Time now = client.get_time();
-  update.first_epoch = choose_epoch(arguments, scenario.run.start, now);
-  std::optional<NetworkChanges> changes = find_repetition(scenario, network, update, now);
-  const Json losses = changes ? Json::array() : check_update(arguments, client, deployment);
-  if (!changes) {
-    // The check can take seconds, so the default epoch is chosen again.
-    now = client.get_time();
-    update.first_epoch = choose_epoch(arguments, scenario.run.start, now);
-    changes = update_scenario(scenario, network, update, now);
+  update.first_epoch = choose_epoch(arguments, present.scenario.run.start, now);
+  if (const auto changes = find_repetition(present.scenario, present.network, update, now)) {
+    if (!try_commit(present.scenario, update.first_epoch, *changes)) return false;
+    print_changes(arguments, update.first_epoch, *changes, Json::array());
+    return true;
   }
-  const bool is_committed = operations::try_update_network(
-      client, scenario,
-      scenario.revision != network.revision ? std::optional(update.first_epoch) : std::nullopt,
-      runtime::encode_element_files(changes->element_files));
-  if (is_committed) print_changes(arguments, update.first_epoch, *changes, losses);
-  return is_committed;
+  Json losses = check_update({arguments, present, client.get_time()}, arguments.is_forced, client,
+                             silent_hosts);
+  // The check can take seconds, so the default epoch is chosen again.
+  const PreparedUpdate prepared(arguments, present, client.get_time());
+  if (!try_commit(prepared.scenario, prepared.update.first_epoch, prepared.changes)) return false;
+  if (prepared.removes_paths() && !arguments.is_forced)
+    losses = check_committed_update(prepared, client);
+  print_changes(arguments, prepared.update.first_epoch, prepared.changes, losses);
+  return true;
 }
 
 void run_apply(const ApplyArguments& arguments) {
@@ -181,10 +297,11 @@ void run_apply(const ApplyArguments& arguments) {
     throw InputError("expected --elements, --shells, --cells, --gateways or --retire");
   }
   operations::ClusterClient client = arguments.make_client();
-  client.lock_operations();
-  client.wait_for([&]() -> std::optional<std::string> {
-    if (try_apply(arguments, client)) return std::nullopt;
-    return runtime::conflict_message;
+  client.run_operation([&] {
+    client.wait_for([&]() -> std::optional<std::string> {
+      if (try_apply(arguments, client)) return std::nullopt;
+      return runtime::conflict_message;
+    });
   });
 }
 

@@ -12,8 +12,8 @@ struct Arguments : OperatorOptions {
 
 void run_change(const Arguments& arguments) {
   operations::ClusterClient client = arguments.make_client();
-  client.lock_operations();
-  const nlohmann::json replicas = change_layout(client, arguments.change);
+  nlohmann::json replicas;
+  client.run_operation([&] { replicas = change_layout(client, arguments.change); });
   std::string text;
   for (const nlohmann::json& replica : replicas) {
     const std::string host = replica.at("host");

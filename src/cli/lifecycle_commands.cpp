@@ -84,9 +84,11 @@ void launch_from_state(const UpArguments& arguments, runtime::StateDirectory& st
                                     arguments.state_directory.string()));
     remove_faults(scenario);
   }
+  bool has_committed_join = false;
   if (!arguments.join_address.empty()) {
     api::check_api_options(arguments.state_directory, launch.api);
-    runtime::join_cluster(
+    if (state.has_started()) state.check_restart(launch.host.name, launch.options.host->start_time);
+    has_committed_join = runtime::join_cluster(
         launch.options,
         {launch.host.name, arguments.join_address, arguments.join_roles, arguments.join_zone},
         scenario);
@@ -94,7 +96,14 @@ void launch_from_state(const UpArguments& arguments, runtime::StateDirectory& st
     runtime::update_from_other_hosts(launch.options, scenario);
   }
   launch.options.start_handler = [&](const auto& /*control*/) { start_handler(); };
-  launch.launch_cluster(Deployment(std::move(scenario)));
+  try {
+    launch.launch_cluster(Deployment(std::move(scenario)));
+  } catch (const InputError& error) {
+    if (!has_committed_join || runtime::is_disk_full_error(error)) throw;
+    throw std::runtime_error(fmt::format(
+        "{}. The machine has joined; correct this and repeat `up`, or run `retire-host {}`",
+        error.what(), launch.host.name));
+  }
 }
 
 void open_and_launch(const UpArguments& arguments, const std::function<void()>& start_handler) {

@@ -40,7 +40,7 @@ void print_outcome(const Arguments& arguments, const char* verb, const Procedure
                     host_errors);
 }
 
-void run_fault(const Arguments& arguments, ClusterClient& client) {
+void run_fault(const Arguments& arguments, const ClusterClient& client) {
   const bool heals = arguments.action == "heal";
   const auto [time_s, nodes, host_errors] =
       heals ? heal_nodes(client.get_directory(), arguments.selectors)
@@ -60,16 +60,14 @@ void run_fault(const Arguments& arguments, ClusterClient& client) {
   print_host_result(arguments, std::move(result), text, host_errors);
 }
 
-void run_drain(const Arguments& arguments, ClusterClient& client) {
-  client.lock_operations();
+void run_drain(const Arguments& arguments, const ClusterClient& client) {
   const Nodes nodes = client.select_nodes(arguments.selectors);
   if (!arguments.undoes_drain)
     return print_outcome(arguments, "drained", drain_on_hosts(client, nodes));
   print_outcome(arguments, "undrained", end_drains_on_hosts(client, nodes));
 }
 
-void run_restart(const Arguments& arguments, ClusterClient& client) {
-  client.lock_operations();
+void run_restart(const Arguments& arguments, const ClusterClient& client) {
   const Nodes nodes = filter_nodes(
       client.select_nodes(arguments.selectors),
       [](const NodeState& node) { return node.get_address().role != Role::terminal_host; });
@@ -79,8 +77,7 @@ void run_restart(const Arguments& arguments, ClusterClient& client) {
   print_outcome(arguments, "restarted", run_on_hosts(client, nodes, restart_part));
 }
 
-void run_replace(const Arguments& arguments, ClusterClient& client) {
-  client.lock_operations();
+void run_replace(const Arguments& arguments, const ClusterClient& client) {
   const Nodes nodes = client.select_nodes(arguments.selectors);
   for (const NodeState& node : nodes) {
     if (is_replica(node.get_address().role)) continue;
@@ -94,8 +91,7 @@ void run_replace(const Arguments& arguments, ClusterClient& client) {
   print_outcome(arguments, "replaced", run_on_hosts(client, nodes, replace_part));
 }
 
-void run_recover(const Arguments& arguments, ClusterClient& client) {
-  client.lock_operations();
+void run_recover(const Arguments& arguments, const ClusterClient& client) {
   const GroupId group =
       arguments.recovers_registry ? registry_group : to_id<RegionId>(arguments.region);
   const auto [leader, term, absent_replicas] =
@@ -122,7 +118,9 @@ void add_maintenance_commands(CLI::App& app) {
     CLI::App& command = add_operator_command(app, name, description, *arguments);
     return *command.footer(footer)->callback([arguments, run_command] {
       ClusterClient client = arguments->make_client();
-      run_command(*arguments, client);
+      // A fault must be possible during another operation.
+      if (run_command == run_fault) return run_fault(*arguments, client);
+      client.run_operation([&] { run_command(*arguments, client); });
     });
   };
 

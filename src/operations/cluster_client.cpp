@@ -15,6 +15,7 @@
 #include "runtime/node_key.hpp"
 #include "runtime/service/operation_lease.hpp"
 #include "runtime/service/operator_socket.hpp"
+#include "runtime/service/stopped_launcher_error.hpp"
 
 namespace skylease {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Shortfall, tile, epoch, excess_count, minimum_count)
@@ -176,6 +177,18 @@ void ClusterClient::lock_operations() {
   lock_ = runtime::lock_operations(directory_);
 }
 
+void ClusterClient::run_operation(const std::function<void()>& operation) {
+  lock_operations();
+  try {
+    operation();
+  } catch (const runtime::StoppedLauncherError&) {
+    throw std::runtime_error(fmt::format(
+        "--state {}: the launcher has stopped during this command, which can have taken effect; "
+        "read `status` after `up`",
+        directory_.string()));
+  }
+}
+
 ClusterState ClusterClient::query_cluster() const { return describe_cluster(json::object()); }
 
 Nodes ClusterClient::select_nodes(const SelectorList& selectors) const {
@@ -198,6 +211,10 @@ Network ClusterClient::read_network() const { return Deployment(read_scenario())
 
 void ClusterClient::set_draining(std::span<const NodeState> nodes, bool is_draining) const {
   send_request({{"command", is_draining ? "drain" : "end_drains"}, {"keys", list_keys(nodes)}});
+}
+
+void ClusterClient::drain_temporarily(std::span<const NodeState> nodes) const {
+  send_request({{"command", "drain"}, {"keys", list_keys(nodes)}, {"is_temporary", true}});
 }
 
 void ClusterClient::set_restart_intent(std::span<const NodeState> replicas) const {

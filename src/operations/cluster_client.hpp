@@ -87,6 +87,9 @@ class ClusterClient {
   ClusterClient make_host_client(std::string host_name) const;
   /// Until the client is destroyed, makes this call throw InputError in other processes.
   void lock_operations();
+  /// Calls `operation` with the lock. If the launcher stops meanwhile, the exception is no
+  /// InputError, because earlier steps can have taken effect.
+  void run_operation(const std::function<void()>& operation);
 
   ClusterState query_cluster() const;
   Nodes select_nodes(const SelectorList& selectors) const;
@@ -97,6 +100,8 @@ class ClusterClient {
   Network read_network() const;
 
   void set_draining(std::span<const NodeState> nodes, bool is_draining) const;
+  /// These drains also end with the operation lock, and with the launcher.
+  void drain_temporarily(std::span<const NodeState> nodes) const;
   /// See `runtime::RestartIntent`. Without `replicas`, it ends the intent.
   void set_restart_intent(std::span<const NodeState> replicas) const;
   /// Kills the nodes if they run, and starts them. Calls `find_blocker` shortly before, and again

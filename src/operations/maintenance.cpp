@@ -102,10 +102,13 @@ void restart_agents(const ClusterClient& client, const Nodes& agents) {
   });
 }
 
-void drain_and_wait(const ClusterClient& client, const Nodes& nodes, DrainedVoters drained_voters) {
+/// A temporary drain lasts only for the restart that this command makes.
+void drain_and_wait(const ClusterClient& client, const Nodes& nodes, bool is_temporary) {
+  const DrainedVoters drained_voters =
+      is_temporary ? DrainedVoters::counted : DrainedVoters::excluded;
   const Nodes undrained = list_undrained_nodes(nodes);
   check_gateway_drain(client, nodes);
-  client.set_draining(undrained, true);
+  is_temporary ? client.drain_temporarily(undrained) : client.set_draining(undrained, true);
   undo_drains_on_error(client, undrained, [&] {
     // A command on another machine can have drained other gateways since the first check.
     check_gateway_drain(client, nodes);
@@ -125,14 +128,14 @@ Nodes list_undrained_nodes(const Nodes& nodes) {
 }
 
 void drain_nodes(const ClusterClient& client, const Nodes& nodes) {
-  drain_and_wait(client, nodes, DrainedVoters::excluded);
+  drain_and_wait(client, nodes, /*is_temporary=*/false);
 }
 
 void run_while_drained(const ClusterClient& client, const Nodes& nodes,
                        const std::function<void()>& action) {
   // A node that does not answer cannot hand over its users.
   const Nodes answering = filter_nodes(client.refresh_nodes(nodes), &NodeState::has_answered);
-  drain_and_wait(client, answering, DrainedVoters::counted);
+  drain_and_wait(client, answering, /*is_temporary=*/true);
   const Nodes undrained = list_undrained_nodes(answering);
   undo_drains_on_error(client, undrained, action);
   client.set_draining(undrained, false);

@@ -6,6 +6,7 @@
 
 #include "core/errors.hpp"
 #include "runtime/service/change_conflict.hpp"
+#include "runtime/service/element_catalog.hpp"
 #include "runtime/service/operator_socket.hpp"
 #include "scenario/network_update.hpp"
 
@@ -28,10 +29,21 @@ json wait_for_rollout(const ClusterClient& client, bool waits_for_hosts) {
   return rollout;
 }
 
+template <typename Node>
+void restore_lifetimes(const std::vector<Node>& previous, const std::vector<Node>& updated,
+                       std::vector<Node>& present) {
+  for (std::size_t index = 0; index < previous.size(); ++index) {
+    if (present.at(index).lifetime == updated[index].lifetime)
+      present[index].lifetime = previous[index].lifetime;
+  }
+}
+
 }  // namespace
 
-void wait_for_current_network(const ClusterClient& client) {
-  wait_for_rollout(client, /*waits_for_hosts=*/false);
+SilentHosts wait_for_current_network(const ClusterClient& client) {
+  const json rollout = wait_for_rollout(client, /*waits_for_hosts=*/false);
+  return {rollout.value("silent_hosts", std::vector<std::string>()),
+          rollout.value("network_blocker", "")};
 }
 
 bool try_update_network(const ClusterClient& client, const Scenario& scenario,
@@ -63,6 +75,22 @@ bool try_update_network(const ClusterClient& client, const Scenario& scenario,
                     to_seconds(lead)));
   }
   return true;
+}
+
+void cancel_retirements(const ClusterClient& client, const Scenario& previous,
+                        const Scenario& updated) {
+  client.wait_for([&]() -> std::optional<std::string> {
+    wait_for_current_network(client);
+    Scenario scenario = client.read_scenario();
+    restore_lifetimes(previous.satellites, updated.satellites, scenario.satellites);
+    restore_lifetimes(previous.ground_cells, updated.ground_cells, scenario.ground_cells);
+    ++scenario.revision;
+    // The epoch only bounds the time of the commit.
+    const Epoch epoch = get_epoch(client.get_time() + 2 * min_update_lead);
+    if (try_update_network(client, scenario, epoch, runtime::encode_element_files({})))
+      return std::nullopt;
+    return "the retirements are committed, and other changes delay their cancellation";
+  });
 }
 
 }  // namespace skylease::operations

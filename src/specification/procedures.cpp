@@ -16,7 +16,7 @@ namespace {
 class Machines {
  public:
   Machines(const Specification& specification, const Observation& observation)
-      : specification_(specification), machines_(observation.machines) {}
+      : specification_(specification), machines_(observation.machines), now_(observation.now) {}
 
   const wire::MachineStatus& get_status(std::size_t index) const { return machines_[index].status; }
   bool is_answering(std::size_t index) const { return machines_[index].is_answering; }
@@ -63,19 +63,39 @@ class Machines {
   /// False only for a machine that is stopped and retired, and has no node besides its agent.
   bool is_in_use(std::size_t index) const {
     if (is_answering(index) || !is_host_retired(index)) return true;
-    const Network& network = specification_.network;
-    for (NodeAddress node{Role::controller, 0}; node.index < network.controllers.size();
-         ++node.index) {
-      if (!network.controllers[node.index].is_removed &&
-          find_node_host(layout_, network, node) == index)
-        return true;
-    }
-    return std::ranges::any_of(all_roles, [&](Role role) {
-      return role != Role::controller && has_role(layout_.hosts[index], layout_.changes, role);
-    });
+    return std::ranges::any_of(
+        std::array{Role::controller, Role::gateway, Role::terminal_host, Role::access_node},
+        [&](Role role) { return has_node(index, role); });
+  }
+
+  /// Its nodes may serve, and would keep the previous network.
+  bool blocks_network_change(std::size_t index) const {
+    return !is_answering(index) && may_serve_without_launcher(index);
   }
 
  private:
+  bool has_node(std::size_t index, Role role) const {
+    const HostSpec& host = layout_.hosts[index];
+    if (role != Role::controller && !has_role(host, layout_.changes, role)) return false;
+    const Network& network = specification_.network;
+    const auto is_on_host = [&](NodeAddress node) {
+      return get_end_epoch(network, node) > get_epoch(now_) &&
+             find_node_host(layout_, network, node) == index;
+    };
+    const bool takes_only_added_nodes =
+        host.roles.empty() && (role == Role::access_node || role == Role::gateway);
+    for (NodeAddress node{role, 0}; node.index < network.get_node_count(role); ++node.index) {
+      if (takes_only_added_nodes && get_node_revision(network, node) == 0) continue;
+      if (is_on_host(node)) return true;
+      if (role != Role::terminal_host) continue;
+      for (std::uint32_t instance = 1; instance < network.get_instance_count(get_host_id(node));
+           ++instance) {
+        if (is_on_host(get_instance_address(get_host_id(node), instance))) return true;
+      }
+    }
+    return false;
+  }
+
   bool takes_replicas(std::size_t index) const {
     return layout_.hosts.empty() || accepts_replicas(layout_.hosts[index], layout_.changes);
   }
@@ -97,6 +117,7 @@ class Machines {
   const Specification& specification_;
   const Scenario& layout_ = specification_.layout;
   const std::vector<ObservedMachine>& machines_;
+  Time now_;
 };
 
 struct LeaderAnswers {
@@ -216,6 +237,7 @@ wire::ClusterStatus describe_cluster(const Specification& specification,
   wire::ClusterStatus cluster;
   cluster.set_unfinished_change(describe_unfinished_change(specification, observation));
   cluster.set_key_id(own.keys().newest_id());
+  cluster.set_network_blocker(machines.find_match(&Machines::blocks_network_change));
   cluster.set_split_blocker(machines.find_match(&Machines::blocks_split));
   for (const std::size_t index : machines.list_matches(&Machines::is_in_use)) {
     const std::string name = machines.get_name(index);

@@ -6,7 +6,7 @@ import signal
 import time
 
 from lasting_cluster import REPLICAS, Cluster, make_joining_host, start_hosts, write_scenario
-from process_cluster import find_node_processes
+from process_cluster import find_node_processes, start_process, wait_until
 
 
 def test_drain_waits_while_the_quorum_needs_the_replica(program, tmp_path):
@@ -75,3 +75,23 @@ def test_drain_of_a_machine_with_only_its_agent_succeeds(make_hosts):
         assert joined.run_command("drain", "host:d") == {"drained": ["api_agent:4"]}
         assert joined.run_command("drain", "--undo", "host:d") == {"undrained": ["api_agent:4"]}
         assert "matches nothing" in joined.read_error("drain", "host:e")
+
+
+def test_interrupted_restart_leaves_no_drain(program, tmp_path):
+    def start_restart():
+        """No other gateway runs, so the drain cannot complete."""
+        cluster.run_command("fault", "kill", "gateway:b", "gateway:c")
+        return start_process(program, "restart", "--state", cluster.directory, "gateway:a")
+
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
+        cluster.start_cluster()
+        cluster.wait_until_healthy()
+        cluster.run_command("drain", "satellite:40")
+        with start_restart():
+            wait_until(lambda: "gateway:a" in cluster.get_status()["nodes_draining"])
+        wait_until(lambda: cluster.get_status()["nodes_draining"] == ["satellite:40"])
+        with start_restart() as command:
+            wait_until(lambda: "gateway:a" in cluster.get_status()["nodes_draining"])
+            cluster.kill_launcher()
+            assert command.wait() == 3  # It is no refusal.
+        assert cluster.start_cluster()["nodes_draining"] == ["satellite:40"]

@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import time
 
 import pytest
 from lasting_cluster import write_ring
@@ -60,6 +61,26 @@ def fill_area(client, lon_deg=70):
     assert 0 < len(users) < 120
     client.delete_terminals(list_users(client, "refused"))
     return users
+
+
+def test_retirement_needs_room_for_minimums_that_are_being_admitted(program, tmp_path):
+    with start_regions(program, tmp_path, (10, 60)) as (cluster, client):
+        # The ledgers get the admissions long after the registry has held their capacity.
+        cluster.run_command("fault", "slow_disk", "controller:*", "sync_ms=700")
+        client.transport.send_request("POST", "/v1/batch/create", {"terminals": 21 * [
+            {"lat_deg": 0, "lon_deg": 70, "admission": {"min_rate_bps": 20_000_000}}]})
+        time.sleep(0.4)
+        result = cluster.run_program("apply", "--state", cluster.directory, "--retire",
+                                     *EVERY_FOURTH_SATELLITE, expected_statuses=(0, 2))
+        cluster.run_command("fault", "heal", "controller:*")
+        wait_until(lambda: not list_users(client, "requesting"))
+        if result.returncode == 0:
+            # The requests were tested against the new network, which carries about half.
+            assert len(list_users(client, "admitted")) < 14
+        else:
+            assert "minimums do not fit" in result.stderr
+            changes = cluster.run_command("apply", "--force", "--retire", *EVERY_FOURTH_SATELLITE)
+            assert len(changes["retired_satellites"]) == len(EVERY_FOURTH_SATELLITE)
 
 
 def test_retirement_needs_room_for_the_admitted_minimums(program, tmp_path):

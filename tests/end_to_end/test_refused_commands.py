@@ -28,4 +28,9 @@ def test_refused_join_adds_no_host(make_hosts, tmp_path):
     start_hosts(hosts)
     with make_joining_host(hosts["a"]) as added:
         added.read_error("up", *added.up_arguments, "--token-file", tmp_path / "missing")
-    assert "was not added" in hosts["edge"].read_error("retire-host", "d")
+        assert "was not added" in hosts["edge"].read_error("retire-host", "d")
+        added.start_cluster()
+        added.run_command("down")
+        arguments = make_joining_host(hosts["a"], "e").up_arguments
+        assert "first started with --host 'd'" in added.read_error("up", *arguments)
+    assert "was not added" in hosts["edge"].read_error("retire-host", "e")

@@ -9,6 +9,7 @@
 #include "core/errors.hpp"
 #include "runtime/directories/replica_locks.hpp"
 #include "runtime/directories/state_directory.hpp"
+#include "runtime/launcher/name_resolution.hpp"
 #include "runtime/launcher/progress_printer.hpp"
 #include "runtime/system/child_process.hpp"
 #include "scenario/host_placement.hpp"
@@ -26,10 +27,8 @@ std::size_t find_host_index(const Scenario& scenario, const std::string& name) {
 }
 
 std::optional<std::uint32_t> resolve_address(const HostSpec& host, bool is_optional) {
-  asio::io_context io;
   std::error_code error;
-  const auto results =
-      asio::ip::udp::resolver(io).resolve(asio::ip::udp::v4(), host.address, "0", error);
+  const std::vector<std::uint32_t> addresses = resolve_ipv4_addresses(host.address, error);
   if (error) {
     const std::string message = fmt::format("host {}: address = \"{}\" has no IPv4 address: {}",
                                             host.name, host.address, error.message());
@@ -37,7 +36,7 @@ std::optional<std::uint32_t> resolve_address(const HostSpec& host, bool is_optio
     print_line("warning: " + message);
     return std::nullopt;
   }
-  return results.begin()->endpoint().address().to_v4().to_uint();
+  return addresses.front();
 }
 
 Endpoint make_endpoint(std::uint32_t address, std::uint16_t base_port, int offset) {
@@ -74,12 +73,37 @@ int get_port_offset(PortSequence sequence, int index) {
   return interleaved_offset - 3 * index - static_cast<int>(sequence);
 }
 
+void append_launcher(std::optional<std::uint32_t> address, std::uint16_t base_port,
+                     std::vector<Endpoint>& endpoints) {
+  endpoints.push_back(
+      address ? make_endpoint(*address, base_port,
+                              std::ranges::count(endpoints, *address, &Endpoint::ipv4_address))
+              : Endpoint{});
+}
+
+/// A host keeps its address in `present` while its name has that address, or none. The machines
+/// that share this one's address keep it in any case, because the local ports are bound.
+std::vector<Endpoint> update_launcher_endpoints(std::span<const HostSpec> hosts,
+                                                std::uint16_t base_port, const HostSetup& present) {
+  const std::vector<Endpoint>& known = present.launcher_endpoints;
+  std::vector<Endpoint> endpoints;
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    if (index >= known.size() || known[index].port == 0) {
+      append_launcher(resolve_address(hosts[index], /*is_optional=*/true), base_port, endpoints);
+      continue;
+    }
+    const std::uint32_t address = known[index].ipv4_address;
+    const bool is_local = address == known[present.host_index].ipv4_address;
+    append_launcher(
+        is_local ? address : find_new_address(hosts[index].address, address).value_or(address),
+        base_port, endpoints);
+  }
+  return endpoints;
+}
+
 /// On each address, the launchers have the first ports of the ascending sequence.
 EndpointMap assign_endpoints(const Deployment& deployment, std::uint16_t base_port,
-                             std::vector<Endpoint>& launcher_endpoints) {
-  launcher_endpoints = list_launcher_endpoints(
-      deployment.scenario.hosts, base_port,
-      [&](const HostSpec& host) { return is_retired(host, deployment.scenario.changes); });
+                             std::span<const Endpoint> launcher_endpoints) {
   std::map<std::pair<std::uint32_t, PortSequence>, int> port_counts;
   for (const Endpoint launcher : launcher_endpoints)
     ++port_counts[{launcher.ipv4_address, PortSequence::ascending}];
@@ -177,7 +201,6 @@ EndpointMap set_up_host(const Deployment& deployment, const LaunchOptions& optio
                         const ClusterDirectory& directory, MachineSetup& setup) {
   HostSetup& host = setup.host.emplace();
   host.host_index = find_host_index(deployment.scenario, options.host->name);
-  resolve_address(deployment.scenario.hosts[host.host_index], /*is_optional=*/false);
   const std::string scenario = options.state ? options.state->get_scenario_digest()
                                              : serialize_scenario(deployment.scenario);
   setup.run_key = derive_run_key(options, scenario);
@@ -187,6 +210,12 @@ EndpointMap set_up_host(const Deployment& deployment, const LaunchOptions& optio
 
   std::vector<NodeAddress> nodes = deployment.nodes;
   std::erase_if(nodes, [&](NodeAddress node) { return !needs_socket(deployment, node, host); });
+  // The name of a lost machine can vanish with it. Before the first start, it is a mistake.
+  host.launcher_endpoints = list_launcher_endpoints(
+      deployment.scenario.hosts, options.host->base_port, [&](const HostSpec& each) {
+        return each.name != options.host->name && ((options.state && !setup.is_first_start) ||
+                                                   is_retired(each, deployment.scenario.changes));
+      });
   EndpointMap endpoints =
       assign_endpoints(deployment, options.host->base_port, host.launcher_endpoints);
   setup.ipv4_address = host.launcher_endpoints[host.host_index].ipv4_address;
@@ -247,15 +276,12 @@ std::vector<Endpoint> list_launcher_endpoints(
     std::span<const HostSpec> hosts, std::uint16_t base_port,
     const std::function<bool(const HostSpec&)>& is_optional) {
   std::vector<Endpoint> endpoints;
-  for (const HostSpec& host : hosts) {
-    const std::optional<std::uint32_t> address = resolve_address(host, is_optional(host));
-    endpoints.push_back(
-        address ? make_endpoint(*address, base_port,
-                                std::ranges::count(endpoints, *address, &Endpoint::ipv4_address))
-                : Endpoint{});
-  }
+  for (const HostSpec& host : hosts)
+    append_launcher(resolve_address(host, is_optional(host)), base_port, endpoints);
   return endpoints;
 }
+
+void check_host_address(const HostSpec& host) { resolve_address(host, /*is_optional=*/false); }
 
 Key derive_run_key(const LaunchOptions& options, std::string_view scenario) {
   return derive_key(read_key_file(options.host->key_file),
@@ -316,8 +342,11 @@ SocketMap bind_added_nodes(const Deployment& deployment, const LaunchOptions& op
                            MachineSetup& setup) {
   EndpointMap assigned;
   std::vector<Endpoint> launcher_endpoints;
-  if (options.host)
+  if (options.host) {
+    launcher_endpoints =
+        update_launcher_endpoints(deployment.scenario.hosts, options.host->base_port, *setup.host);
     assigned = assign_endpoints(deployment, options.host->base_port, launcher_endpoints);
+  }
   EndpointMap added;
   std::vector<NodeAddress> local_nodes;
   for (const NodeAddress node : deployment.nodes) {
@@ -327,15 +356,12 @@ SocketMap bind_added_nodes(const Deployment& deployment, const LaunchOptions& op
   }
   SocketMap sockets = bind_node_sockets(local_nodes, added, options, setup);
   setup.endpoints.merge(added);
-  // The name of a retired host can cease to resolve, or resolve again.
+  // The name of another host can resolve again, or to another address.
   for (const auto& [node, endpoint] : assigned) {
-    if (setup.endpoints.at(node).port == 0) setup.endpoints[node] = endpoint;
+    if (setup.endpoints.at(node).ipv4_address != setup.ipv4_address)
+      setup.endpoints[node] = endpoint;
   }
-  if (setup.host) setup.host->launcher_endpoints.resize(launcher_endpoints.size());
-  for (std::size_t index = 0; index < launcher_endpoints.size(); ++index) {
-    if (launcher_endpoints[index].port != 0)
-      setup.host->launcher_endpoints[index] = launcher_endpoints[index];
-  }
+  if (setup.host) setup.host->launcher_endpoints = std::move(launcher_endpoints);
   extend_bundle_ports(sockets, setup);
   if (setup.host && setup.host->bundling)
     setup.host->bundling->set_node_count(setup.local_node_count);

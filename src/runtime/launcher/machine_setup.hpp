@@ -39,6 +39,8 @@ struct MachineSetup {
 std::vector<Endpoint> list_launcher_endpoints(
     std::span<const HostSpec> hosts, std::uint16_t base_port,
     const std::function<bool(const HostSpec&)>& is_optional);
+/// Throws InputError unless the address of `host` resolves on this machine.
+void check_host_address(const HostSpec& host);
 
 /// Reads the key file of `options.host`. `scenario` identifies the scenario.
 Key derive_run_key(const LaunchOptions& options, std::string_view scenario);
@@ -50,7 +52,7 @@ KeyRing load_host_keys(const LaunchOptions& options);
 /// Binds this machine's sockets, and then writes the files that its nodes read.
 MachineSetup set_up_machine(const Deployment& deployment, const LaunchOptions& options);
 /// Adds the nodes that `deployment` has gained to `setup`, and returns the local ones' sockets.
-/// Has no effect if it throws.
+/// Also adopts the new addresses of other hosts. Has no effect if it throws.
 SocketMap bind_added_nodes(const Deployment& deployment, const LaunchOptions& options,
                            MachineSetup& setup);
 /// Throws InputError if this machine cannot open the sockets that `bind_added_nodes` needs.

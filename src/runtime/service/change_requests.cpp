@@ -113,8 +113,12 @@ std::string ChangeRequests::find_local_blocker() const {
 Json ChangeRequests::describe_rollout(const Json& request) {
   const NodeFileWriter& writer = deployer_.get_writer();
   Json result = {{"blocker", find_local_blocker()}};
-  if (result["blocker"] != "" || !request.at("waits_for_hosts")) return result;
+  if (result["blocker"] != "") return result;
   const wire::ClusterStatus& cluster = *reporter_.find_cluster_status();
+  result["network_blocker"] = cluster.network_blocker();
+  result["silent_hosts"] =
+      std::vector<std::string>(cluster.silent_hosts().begin(), cluster.silent_hosts().end());
+  if (!request.at("waits_for_hosts")) return result;
   if (!cluster.outdated_hosts().empty()) {
     result["blocker"] = fmt::format("host {} has not loaded the network",
                                     fmt::join(cluster.outdated_hosts(), ", "));
@@ -123,8 +127,6 @@ Json ChangeRequests::describe_rollout(const Json& request) {
   }
   result["write_error"] = writer.get_error();
   result["reload_time_s"] = to_seconds(deployer_.get_reload_time());
-  result["silent_hosts"] =
-      std::vector<std::string>(cluster.silent_hosts().begin(), cluster.silent_hosts().end());
   return result;
 }
 
@@ -154,6 +156,8 @@ Json ChangeRequests::prepare_layout_change(const Json& request) {
   if (const auto& differences = reporter_.find_cluster_status()->differences();
       !differences.empty() && std::ranges::count(change.roles, Role::terminal_host) > 0)
     return {{"blocker", differences[0]}};
+  // The joining machine can have a name for itself that no other machine resolves.
+  if (change.action == LayoutAction::add_host) check_host_address({change.host, change.address});
   if (change.action != LayoutAction::split) {
     change.at = environment_.get_time();
     change.network_revision = network.revision;
@@ -195,7 +199,8 @@ Json ChangeRequests::propose_layout_change(const Json& request) {
     return scenario.changes[index] == change ? "applied" : "overtaken";
   if (index > scenario.changes.size()) return "overtaken";
   if (is_layout_proposed_ || !reporter_.find_cluster_status()) return "pending";
-  if (request.at("network_version") != scenario.network_version) return "overtaken";
+  if (request.value("network_version", scenario.network_version) != scenario.network_version)
+    return "overtaken";
   Scenario updated = scenario;
   Network network = environment_.deployment.network;
   append_layout_change(change, updated, network);

@@ -65,6 +65,7 @@ void Deployer::deploy_scenario(Scenario updated, const std::string& element_cata
   Deployment next(std::move(updated));
   has_diverged_ = !can_continue_nodes(deployment, next);
   if (has_diverged_) return;
+  const EndpointMap previous_endpoints = setup.endpoints;
   SocketMap sockets = bind_added_nodes(next, environment_.options, setup);
   std::vector<NodeAddress> added;
   for (const auto& [node, socket] : sockets) added.push_back(node);
@@ -79,7 +80,9 @@ void Deployer::deploy_scenario(Scenario updated, const std::string& element_cata
         fmt::format("network revision {}", next.scenario.revision));
   specification::copy_parts(next.scenario, deployment.scenario);
   const Network previous = std::exchange(deployment.network, std::move(next.network));
-  if (std::exchange(deployment.nodes, next.nodes) != next.nodes) writer_.record_peers();
+  if (std::exchange(deployment.nodes, next.nodes) != next.nodes ||
+      setup.endpoints != previous_endpoints)
+    writer_.record_peers();
   writer_.record_deployment(previous, added, element_catalog);
   if (environment_.hosts) environment_.hosts->add_hosts(setup.host->launcher_endpoints);
   environment_.supervisor.add_nodes(std::move(sockets));
@@ -87,6 +90,12 @@ void Deployer::deploy_scenario(Scenario updated, const std::string& element_cata
   rollout.changes_network = true;
   rollout.added_nodes.insert(added.begin(), added.end());
   change_handler_();
+}
+
+void Deployer::update_addresses() {
+  if (has_diverged_) return;
+  environment_.progress.print_timed_line("the name of another host has a new address");
+  deploy_scenario(environment_.deployment.scenario, "");
 }
 
 void Deployer::publish_keys() {

@@ -15,6 +15,8 @@ class Deployer {
   /// Whether one of `parts` is newer than the deployment. False for a second after a failure.
   bool can_deploy_parts(const specification::Parts& parts) const;
   void deploy_parts(const specification::Parts& parts);
+  /// Gives the nodes the addresses that the other hosts' names have now.
+  void update_addresses();
   /// Gives the nodes the keys of `MachineSetup`.
   void publish_keys();
   /// Stops the nodes whose retirement has taken effect. `have_started` is false before the nodes'

@@ -12,6 +12,7 @@
 
 #include "core/errors.hpp"
 #include "runtime/directories/state_directory.hpp"
+#include "runtime/service/stopped_launcher_error.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -162,7 +163,7 @@ json send_operator_request(const std::filesystem::path& state_directory, json re
   } catch (const std::system_error& error) {
     const std::string name = state_directory;
     if (!is_launcher_running(state_directory)) {
-      throw InputError(fmt::format("--state {}: no cluster is running", name));
+      throw StoppedLauncherError(fmt::format("--state {}: no cluster is running", name));
     }
     throw std::system_error(error.code(), "--state " + name + ": cannot reach the launcher");
   }

@@ -220,6 +220,11 @@ void Service::handle_tick() {
   environment_.run_step("query recovered regions", [this] { complete_recoveries(); });
   environment_.run_step("remove retired nodes", [&] { deployer_.remove_retired_nodes(now); });
   environment_.run_step("query restored replicas", [this] { seeder_.seed_replicas(); });
+  environment_.run_step("end the drains of an interrupted command",
+                        [this] { end_abandoned_drains(); });
+  environment_.run_step("update the addresses of hosts", [this] {
+    if (addresses_.poll_addresses()) deployer_.update_addresses();
+  });
   observer_.discard_observations(now - observation_lifetime);
   environment_.run_step("update the keys", [this] {
     keys_.follow_phase(reporter_.get_client().get_parts()[specification::keys_part]);

@@ -5,6 +5,7 @@
 
 #include "runtime/directories/state_directory.hpp"
 #include "runtime/launcher/launcher_base.hpp"
+#include "runtime/service/address_monitor.hpp"
 #include "runtime/service/change_requests.hpp"
 #include "runtime/service/history_rotator.hpp"
 #include "runtime/service/host_router.hpp"
@@ -71,6 +72,8 @@ class Service : private LauncherBase {
   Json describe_cluster(const Json& request, const Answers& answers);
   void add_launcher_state(NodeAddress node, wire::NodeAnswer& answer) const;
   Json end_drains(const Json& request);
+  NodeSet end_drain_faults(const NodeSet& nodes);
+  void end_abandoned_drains();
   void record_drains(const NodeSet& nodes, bool is_drained);
   Json drain_nodes(const Json& request);
   void accept_restart(const Json& request, const Responder& respond);
@@ -109,6 +112,7 @@ class Service : private LauncherBase {
   std::deque<std::function<void()>> disk_requests_;  ///< Only the main loop dispatches these.
   Time disk_probe_expiry_ = Time::min();
   RestartIntent restart_intent_;
+  NodeSet temporary_drains_;  ///< They are not stored, and end with the command that began them.
   bool is_serving_ = false;
   ServiceEnvironment environment_;
   Deployer deployer_;
@@ -117,6 +121,7 @@ class Service : private LauncherBase {
   ChangeRequests changes_{environment_, deployer_, reporter_};
   PeerExchange peers_{environment_, reporter_.get_client()};
   ReplicaSeeder seeder_{environment_};
+  AddressMonitor addresses_{environment_};
   HistoryRotator history_{environment_, gatherer_, deployer_.get_writer(),
                           std::bind_front(&Service::describe_machine, this)};
   std::set<RegionId> recovering_regions_;  ///< From `recover` until they have a leader.

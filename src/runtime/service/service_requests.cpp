@@ -35,6 +35,8 @@ Json describe_membership(const Network& network, NodeAddress node, Time now) {
 }  // namespace
 
 void Service::accept_request(const Json& request, const Responder& respond) {
+  // The next command must not take those drains for an operator's.
+  end_abandoned_drains();
   if (router_.try_route_request(request, respond)) return;
   if (snapshots_.try_handle_request(request, respond)) return;
   static const std::set<std::string> diskless_commands = {
@@ -177,8 +179,20 @@ Json Service::describe_cluster(const Json& request, const Answers& answers) {
 Json Service::end_drains(const Json& request) {
   const NodeSet nodes = select_local_nodes(request);
   record_drains(nodes, /*is_drained=*/false);
-  return list_names(schedule_.end_faults(
-      nodes, [](FaultAction action) { return action == FaultAction::drain; }, clock_.get_time()));
+  return list_names(end_drain_faults(nodes));
+}
+
+NodeSet Service::end_drain_faults(const NodeSet& nodes) {
+  for (const NodeAddress node : nodes) temporary_drains_.erase(node);
+  return schedule_.end_faults(
+      nodes, [](FaultAction action) { return action == FaultAction::drain; }, clock_.get_time());
+}
+
+void Service::end_abandoned_drains() {
+  if (temporary_drains_.empty() || is_file_locked(directory_.get_root() / operation_lock_name))
+    return;
+  end_drain_faults(std::exchange(temporary_drains_, {}));
+  executor_.execute_steps(clock_.get_time());
 }
 
 /// Other machines take the local nodes for down unless their queries are answered meanwhile.
@@ -190,7 +204,11 @@ void Service::record_drains(const NodeSet& nodes, bool is_drained) {
 
 Json Service::drain_nodes(const Json& request) {
   const NodeSet nodes = select_local_nodes(request);
-  record_drains(nodes, /*is_drained=*/true);
+  if (request.value("is_temporary", false)) {
+    temporary_drains_.insert(nodes.begin(), nodes.end());
+  } else {
+    record_drains(nodes, /*is_drained=*/true);
+  }
   return list_names(
       schedule_.inject_fault({.action = FaultAction::drain}, nodes, clock_.get_time()));
 }

@@ -156,14 +156,17 @@ bool update_from_other_hosts(const LaunchOptions& options, Scenario& scenario) {
   return has_answer;
 }
 
-void join_cluster(const LaunchOptions& options, const HostSpec& host, Scenario& scenario) {
+bool join_cluster(const LaunchOptions& options, const HostSpec& host, Scenario& scenario) {
   StartupExchange exchange(options, scenario);
   const auto clock = RunClock::from_current_time(Time::zero());
   for (std::size_t attempt = 0; true; ++attempt) {
     // The others need not run when a machine that has joined starts again.
     const std::vector<Endpoint> peers = exchange.fetch_parts(
         has_joined(exchange.get_newest(), host) ? fetch_timeout : long_fetch_timeout);
-    if (has_joined(exchange.get_newest(), host)) return exchange.store_parts();
+    if (has_joined(exchange.get_newest(), host)) {
+      exchange.store_parts();
+      return attempt > 0;
+    }
     const bool is_last_attempt = clock.get_time() >= join_timeout;
     const std::string blocker =
         peers.empty() ? "no host answers; all hosts need the same key file and options"

@@ -21,6 +21,7 @@ std::vector<nlohmann::json> call_launchers(asio::io_context& io,
 bool update_from_other_hosts(const LaunchOptions& options, Scenario& scenario);
 
 /// As `update_from_other_hosts`, and makes the cluster add `host` unless it has.
-void join_cluster(const LaunchOptions& options, const HostSpec& host, Scenario& scenario);
+/// Returns false if `host` had joined before the call.
+bool join_cluster(const LaunchOptions& options, const HostSpec& host, Scenario& scenario);
 
 }  // namespace skylease::runtime
