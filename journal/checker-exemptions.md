@@ -16,6 +16,6 @@ The verdict says that it lists every exemption. A reading of the checker found a
 | Preemption for backhaul; a map lost at a takeover; a grant in its first second | `backhaul_preemption`, `takeover_map`, `inherited_grant` | `OnlyFullGatewaysExcuseAPreemption`, `TakeoverExcuseTest` |
 | `release_after_map` always assumes 45 ms | Kept, and counted as before. A beam with waiters has its map built that early | `UnitsAreNotSpareInAMapThatPrecededTheirRelease` |
 | A replica catches up only from the recorded leader | Kept as part of `no_quorum`, which needs several failures | `RestartedReplicaVotesOnlyAfterCatchingUp` |
-| The search waived counters before a CPU shortage too | Removed. Each period without a shortage is checked by itself | |
+| The search waived counters before a CPU shortage too | Removed. Each period without a shortage is checked by itself. `starved-region.toml` ends in its shortage, so `recovery-from-a-cpu-shortage.toml` continues it | `jammed-before-a-cpu-shortage.toml` |
 
 `overcommit` still needs a full beam in the later arrival's first epoch. That is its definition: otherwise the arrival displaced nobody.

@@ -61,6 +61,10 @@ foreach(name IN ITEMS cruise fleet monsoon)
 endforeach()
 add_replay_tests(cases/convoy-orthogonal.toml)
 add_replay_tests(cases/port*.toml)
+add_replay_tests(cases/recovery-from-a-cpu-shortage.toml)
+add_replay_tests(cases/jammed-before-a-cpu-shortage.toml)
+set_tests_properties(fault_search.cases.jammed-before-a-cpu-shortage PROPERTIES
+  PASS_REGULAR_EXPRESSION "interfered_grant_epochs=[0-9]+. without a CPU shortage from 0.000")
 add_replay_tests(cases/host-crash-in-election.toml)
 add_replay_tests(cases/failover-under-12000-satellites.toml)
 # Regressions of the realistic classes.

@@ -46,8 +46,10 @@ def test_storms_leave_no_late_users(program, tmp_path):
 def test_mass_move_with_splits_keeps_promises(program, tmp_path):
     text = (REPOSITORY / "benchmarks/scenarios/customers.toml").read_text()
     scenario = tmp_path / "customers.toml"
-    scenario.write_text(
-        text.replace("../..", str(REPOSITORY)).replace("region_split_factor = 0\n", ""))
+    # With the default factor, a region splits at 500 users.
+    text, line_count = re.subn(r"^region_split_factor = .*\n", "", text, flags=re.MULTILINE)
+    assert line_count == 1
+    scenario.write_text(text.replace("../..", str(REPOSITORY)))
     with Cluster(program, tmp_path / "state", scenario) as cluster:
         cluster.start_cluster()
         subprocess.run(
