@@ -55,6 +55,8 @@ ClusterSnapshot open_cluster_snapshot(const fs::path& state_directory, Duration 
   ClusterSnapshot cluster;
   ClusterClient(state_directory, timeout).wait_for([&]() -> std::optional<std::string> {
     std::vector<Host> hosts = list_hosts(state_directory);
+    // A retirement moves only the controllers. A restore needs the machine for its other nodes.
+    for (Host& host : hosts) host.is_retired &= host.is_unused;
     const Json version_request = {{"command", "get_layout_version"}};
     const HostResults before = broadcast_request(state_directory, hosts, version_request, timeout);
     std::erase_if(hosts, [&](const Host& host) { return !before.results.contains(host.name); });

@@ -8,7 +8,7 @@
 
 namespace skylease::operations {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Host, name, is_local, is_retired)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Host, name, is_local, is_retired, is_unused)
 
 std::vector<Host> list_hosts(const std::filesystem::path& state_directory) {
   return runtime::send_operator_request(state_directory, {{"command", "list_hosts"}});

@@ -13,6 +13,7 @@ struct Host {
   std::string name;  ///< Empty in a cluster without `--host`.
   bool is_local = false;
   bool is_retired = false;
+  bool is_unused = true;  ///< If it is retired: it has no node besides its API agent.
 };
 
 /// By host name.
