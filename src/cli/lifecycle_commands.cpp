@@ -78,6 +78,9 @@ void launch_from_state(const UpArguments& arguments, runtime::StateDirectory& st
                       error.what()));
     }
   }
+  if (launch.options.host && !state.is_first_start(launch.options.host) &&
+      launch.customer_host_count > get_customer_host_count(scenario))
+    runtime::check_added_customer_hosts(launch.options, scenario, *launch.customer_host_count);
   add_customer_hosts(state, launch.customer_host_count, scenario);
   if (!state.is_first_start(launch.options.host)) {
     runtime::print_line(fmt::format("restarting with the scenario in {}, without its [[faults]]",

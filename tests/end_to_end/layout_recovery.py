@@ -1,6 +1,9 @@
 """Recovers region 0 and the registry on machines that have lost their state directories."""
 
+import contextlib
+import os
 import shutil
+import signal
 
 from process_cluster import wait_until
 
@@ -8,6 +11,18 @@ from process_cluster import wait_until
 def run_without_waiting(host, name, *arguments):
     host.run_program(name, "--state", host.directory, *arguments, "--timeout-s", 0,
                      expected_statuses=(0, 2, 3))
+
+
+@contextlib.contextmanager
+def pause_launchers(hosts):
+    pids = [host.get_status()["launcher_pid"] for host in hosts]
+    try:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
 
 
 def list_replica_names(host):

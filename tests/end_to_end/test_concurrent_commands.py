@@ -2,11 +2,9 @@
 
 import concurrent.futures
 import json
-import os
-import signal
 
 from lasting_cluster import SATELLITE_COUNT, make_joining_host
-from layout_recovery import run_without_waiting
+from layout_recovery import pause_launchers, run_without_waiting
 from process_cluster import find_node_processes, wait_until
 
 CELL_COUNT = 4
@@ -66,15 +64,9 @@ def test_launcher_follows_a_layout_that_moves_added_nodes(serving_hosts, tmp_pat
     # A recovered registry can import a layout after the network that was computed from it.
     scenario_path.write_text(json.dumps(json.loads(scenario_path.read_bytes()) | {
         key: earlier[key] for key in ("changes", "layout_version")}))
-    pids = [hosts[name].get_status()["launcher_pid"] for name in "abc"]
-    try:
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
+    with pause_launchers(hosts[name] for name in "abc"):
         run_without_waiting(edge, "up", *edge.up_arguments)
         assert count_access_nodes(edge) == SATELLITE_COUNT + 1 + CELL_COUNT // 2
-    finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
     wait_until(lambda: count_access_nodes(edge) == SATELLITE_COUNT + 1 + CELL_COUNT)
     wait_until(lambda: edge.run_program("status", "--state", edge.directory,
                                         expected_statuses=(0, 1, 2, 3)).returncode == 0)

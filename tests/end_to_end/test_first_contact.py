@@ -8,6 +8,7 @@ import time
 import pytest
 
 from lasting_cluster import SATELLITE_COUNT, SUBNET, Cluster, start_hosts
+from layout_recovery import run_without_waiting
 from process_cluster import find_node_processes, wait_until
 
 
@@ -77,11 +78,12 @@ def test_machines_of_any_role_join_with_an_address_and_the_key_file(hosts, tmp_p
         assert {f"access-node-{SATELLITE_COUNT + 1}", "gateway-3"} < set(
             find_node_processes(site.directory))
         site.run_command("down")
-        site.start_cluster("--customer-hosts", 4)
-        assert "terminal-host-5" in find_node_processes(site.directory)
         for host in (*hosts.values(), core):
             host.run_command("down")
-            host.start_cluster()
+        run_without_waiting(site, "up", *site.up_arguments, "--customer-hosts", 4)
+        assert "terminal-host-5" in find_node_processes(site.directory)
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            list(executor.map(Cluster.start_cluster, (*hosts.values(), core)))
         wait_until(lambda: not site.get_status()["host_differences"])
         site.wait_until_healthy()
 

@@ -5,6 +5,7 @@ import subprocess
 import time
 
 from lasting_cluster import SUBNET, make_joining_host, start_hosts
+from layout_recovery import pause_launchers, run_without_waiting
 from process_cluster import wait_until
 
 FAST_CLOCK_SOURCE = """
@@ -55,7 +56,11 @@ def test_machines_adopt_customer_hosts_and_status_names_differences(make_hosts):
     edge = hosts["edge"]
     start_hosts(hosts)
     edge.run_command("down")
-    node_count = edge.start_cluster("--customer-hosts", 4)["node_count"]
+    arguments = ("up", *edge.up_arguments, "--customer-hosts", 4)
+    assert "run `down` on all machines" in edge.read_error(*arguments)
+    with pause_launchers(hosts[name] for name in "abc"):
+        run_without_waiting(edge, *arguments)
+    node_count = edge.get_status()["node_count"]
     wait_until(lambda: "host edge has --customer-hosts 4" in str(hosts["a"].get_status()))
     for name in "abc":
         hosts[name].run_command("down")

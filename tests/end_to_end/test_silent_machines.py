@@ -2,10 +2,10 @@
 
 import concurrent.futures
 import os
-import signal
 import time
 
 from lasting_cluster import SUBNET, Cluster, make_joining_host, open_machines, start_hosts
+from layout_recovery import pause_launchers
 from process_cluster import wait_until
 
 # The ring does not cover the port, and the first machine runs its cell.
@@ -56,15 +56,20 @@ def test_apply_refuses_while_nodes_serve_without_their_launcher(make_hosts, tmp_
     hosts = make_hosts(time.time() + 8)
     hosts["edge"].up_arguments += ("--bundle-bytes", 0)
     start_hosts(hosts)
-    pid = hosts["edge"].get_status()["launcher_pid"]
-    os.kill(pid, signal.SIGSTOP)
-    try:
+    with pause_launchers([hosts["edge"]]):
         wait_until_silent(hosts["a"], "edge")
         error = hosts["a"].read_error("apply", "--retire", "cell:town")
         assert "its nodes can still serve" in error
         hosts["a"].run_command("apply", "--retire", "cell:town", "--force")
-    finally:
-        os.kill(pid, signal.SIGCONT)
+
+
+def test_backup_names_a_stopped_retired_machine_that_has_nodes(serving_hosts, tmp_path):
+    with make_joining_host(serving_hosts["a"], zone="c") as joined:
+        joined.start_cluster()
+        joined.run_command("retire-host", "c")
+        serving_hosts["c"].run_command("down")  # It keeps its gateway.
+        result = joined.run_command("backup", "--output", tmp_path / "backup")
+    assert list(result["omitted_hosts"]) == ["c"]
 
 
 def test_retired_machine_without_nodes_blocks_no_key_rotation(serving_hosts, tmp_path):

@@ -33,6 +33,8 @@ class StartupExchange {
         cache_(read_parts(ClusterDirectory(options.output_directory), scenario), {}) {}
 
   const Scenario& get_newest() const { return newest_; }
+  /// Returns the highest count of the launchers that have answered.
+  std::uint32_t get_running_customer_host_count() const { return customer_host_count_; }
 
   /// Returns the launchers that have answered.
   std::vector<Endpoint> fetch_parts(Duration timeout) {
@@ -154,6 +156,18 @@ bool update_from_other_hosts(const LaunchOptions& options, Scenario& scenario) {
       !exchange.fetch_parts(needs_answer ? long_fetch_timeout : fetch_timeout).empty();
   exchange.store_parts();
   return has_answer;
+}
+
+void check_added_customer_hosts(const LaunchOptions& options, Scenario scenario,
+                                std::uint32_t host_count) {
+  StartupExchange exchange(options, scenario);
+  if (exchange.fetch_parts(fetch_timeout).empty()) return;
+  if (const std::uint32_t running_count = exchange.get_running_customer_host_count();
+      running_count < host_count) {
+    throw InputError(fmt::format(
+        "--customer-hosts {}: other machines run with {}; run `down` on all machines first",
+        host_count, running_count));
+  }
 }
 
 bool join_cluster(const LaunchOptions& options, const HostSpec& host, Scenario& scenario) {

@@ -20,6 +20,11 @@ std::vector<nlohmann::json> call_launchers(asio::io_context& io,
 /// into `scenario`. Returns false if no machine answers.
 bool update_from_other_hosts(const LaunchOptions& options, Scenario& scenario);
 
+/// Throws InputError if the machines that answer all have fewer than `host_count` customer hosts.
+/// They would not know the customers of the others, and would disagree on ports.
+void check_added_customer_hosts(const LaunchOptions& options, Scenario scenario,
+                                std::uint32_t host_count);
+
 /// As `update_from_other_hosts`, and makes the cluster add `host` unless it has.
 /// Returns false if `host` had joined before the call.
 bool join_cluster(const LaunchOptions& options, const HostSpec& host, Scenario& scenario);
