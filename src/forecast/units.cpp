@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "radio/lowered_minimums.hpp"
 #include "topology/uplink.hpp"
 
 namespace skylease::forecast {
@@ -24,10 +25,25 @@ double get_fractional_units(double rate_kbps, double snr_db) {
 /// Clamps `value` to [0, `limit`]; NaN gives 0.
 double clamp_index(double value, double limit) { return std::min(std::max(0.0, value), limit); }
 
-/// True if a floor at `cqi`, a result of `get_floor_cqi`, can carry the minimum or a part of it.
-bool can_place_floor(const ServiceTerms& terms, Cqi cqi, Bandwidth bandwidth) {
-  return cqi > 0 && (terms.max_links > 1 ||
-                     get_required_units(terms.min_rate_bps, cqi, bandwidth) <= units_per_beam);
+struct FloorSize {
+  std::uint32_t unit_count = 0;  ///< Without a signal, that of the lowest CQI.
+  double rate_bps = 0;           ///< What its units carry.
+  bool is_usable = false;        ///< One beam carries the minimum, or a part of a divisible one.
+};
+
+/// Returns the largest floor of `terms`, also after a change that lowers them.
+FloorSize find_largest_floor(const UplinkChannel& channel, const ServiceTerms& terms) {
+  const Bandwidth bandwidth = channel.carrier.forward_bandwidth;
+  FloorSize size;
+  for (const ServiceTerms& lowered : {terms, find_costliest_terms(channel, terms)}) {
+    const Cqi floor_cqi = get_floor_cqi(channel, PairedMinimum::from_terms(lowered));
+    const Cqi cqi = std::max<Cqi>(1, floor_cqi);
+    const std::uint32_t unit_count = get_required_units(lowered.min_rate_bps, cqi, bandwidth);
+    size.unit_count = std::max(size.unit_count, unit_count);
+    size.rate_bps = std::max(size.rate_bps, 1.0 * unit_count * get_unit_rate_bps(cqi, bandwidth));
+    size.is_usable = floor_cqi > 0 && (terms.max_links > 1 || size.unit_count <= units_per_beam);
+  }
+  return size;
 }
 
 /// Returns the share of a feeder link that each minimum takes if such minimums fill all of them,
@@ -50,8 +66,7 @@ double compute_feeder_share(double rate_kbps, int max_links, double feeder_kbps)
 bool can_use_cell(const AdmissionLoad& load, double cell_snr_db) {
   const UplinkChannel channel{get_return_carrier({}), get_cqi(cell_snr_db - load.loss_db),
                               load.uplink_loss.to_db()};
-  return can_place_floor(load.terms, get_floor_cqi(channel, PairedMinimum::from_terms(load.terms)),
-                         {});
+  return find_largest_floor(channel, load.terms).is_usable;
 }
 
 AdmissionLoad remove_unusable_cells(AdmissionLoad load) {
@@ -102,12 +117,20 @@ double UnitCosts::get_charged_uplink_loss_db(const AdmissionLoad& load) const {
 
 double UnitCosts::get_beam_rate_bps(const AdmissionLoad& load, double bin_snr_db) const {
   const Cqi cqi = get_cqi(bin_snr_db + bin_offset_db_ - get_charged_satellite_loss_db(load));
-  std::uint32_t unit_rate_bps = UINT32_MAX;
+  double unit_rate_bps = UINT32_MAX;
   for (const ReturnCarrier& carrier : carriers_) {
-    unit_rate_bps = std::min(unit_rate_bps, get_unit_rate_bps(size_floor(load, carrier, cqi),
-                                                              carrier.forward_bandwidth));
+    AdmissionLoad lowered = load;
+    double rate_ratio = 1;
+    if (load.terms.get_min_uplink_bps() > 0) {
+      lowered.terms =
+          find_costliest_terms({carrier, cqi, get_charged_uplink_loss_db(load)}, load.terms);
+      rate_ratio = 1.0 * load.terms.min_rate_bps / lowered.terms.min_rate_bps;
+    }
+    unit_rate_bps =
+        std::min(unit_rate_bps, rate_ratio * get_unit_rate_bps(size_floor(lowered, carrier, cqi),
+                                                               carrier.forward_bandwidth));
   }
-  return double{units_per_beam} * unit_rate_bps;
+  return units_per_beam * unit_rate_bps;
 }
 
 Cqi UnitCosts::size_floor(const AdmissionLoad& load, const ReturnCarrier& carrier, Cqi cqi) const {
@@ -182,18 +205,13 @@ UnitCosts::Table UnitCosts::compute_min_rate_table(const ServiceTerms& terms,
                                                    std::span<const ReturnCarrier> carriers,
                                                    double uplink_loss_db) const {
   Table table{.satellite_units = std::vector<double>(table_size_)};
-  const PairedMinimum minimum = PairedMinimum::from_terms(terms);
   for (const ReturnCarrier& carrier : carriers) {
     const Bandwidth bandwidth = carrier.forward_bandwidth;
     for (int index = 0; index < table_size_; ++index) {
       const UplinkChannel channel{carrier, get_cqi(get_table_snr_db(index)), uplink_loss_db};
-      const Cqi floor_cqi = get_floor_cqi(channel, minimum);
-      if (!can_place_floor(terms, floor_cqi, bandwidth))
-        table.first_usable_index = std::max(table.first_usable_index, index + 1);
-      const Cqi cqi = std::max<Cqi>(1, floor_cqi);
-      const std::uint32_t units = get_required_units(terms.min_rate_bps, cqi, bandwidth);
-      table.backhaul_kbps =
-          std::max(table.backhaul_kbps, units * (get_unit_rate_bps(cqi, bandwidth) / 1000.0));
+      const auto [units, rate_bps, is_usable] = find_largest_floor(channel, terms);
+      if (!is_usable) table.first_usable_index = std::max(table.first_usable_index, index + 1);
+      table.backhaul_kbps = std::max(table.backhaul_kbps, rate_bps / 1000);
       // A user with one link is also charged for the remainder of a beam that is full of such
       // users.
       const std::uint32_t users_per_beam = units_per_beam / units;

@@ -5,6 +5,8 @@
 #include <cmath>
 #include <numbers>
 
+#include "radio/lowered_minimums.hpp"
+
 namespace skylease {
 namespace {
 
@@ -104,24 +106,51 @@ double compute_slot_rate_bps(std::span<SlotBlocks> all_blocks, int slot) {
   }
 }
 
-}  // namespace
-
-Cqi get_floor_cqi(const UplinkChannel& channel, PairedMinimum minimum) {
-  if (minimum.uplink_bps == 0 || channel.downlink_cqi == 0) return channel.downlink_cqi;
+/// Returns what a unit carries on the uplink, at the highest CQI that has the power for
+/// `uplink_bps`.
+double get_powered_unit_rate_bps(const UplinkChannel& channel, std::uint32_t uplink_bps) {
   const double block_snr_ratio = get_block_snr_ratio(channel);
   const auto has_power = [&](Cqi cqi) {
     const double block_rate_bps = slots_per_epoch * get_uplink_unit_rate_bps(channel.carrier, cqi);
-    const double block_count = count_reserved_blocks(minimum.uplink_bps / block_rate_bps);
+    const double block_count = count_reserved_blocks(uplink_bps / block_rate_bps);
     return block_count * threshold_ratios[cqi] <= block_snr_ratio;
   };
   Cqi uplink_cqi = channel.downlink_cqi;
   while (uplink_cqi > 0 && !has_power(uplink_cqi)) --uplink_cqi;
+  return get_uplink_unit_rate_bps(channel.carrier, uplink_cqi);
+}
 
-  const double max_unit_rate_bps = get_uplink_unit_rate_bps(channel.carrier, uplink_cqi) *
+}  // namespace
+
+Cqi get_floor_cqi(const UplinkChannel& channel, PairedMinimum minimum) {
+  if (minimum.uplink_bps == 0 || channel.downlink_cqi == 0) return channel.downlink_cqi;
+  const double max_unit_rate_bps = get_powered_unit_rate_bps(channel, minimum.uplink_bps) *
                                    minimum.rate_bps / minimum.uplink_bps * (1 + tolerance);
   Cqi cqi = channel.downlink_cqi;
   while (get_unit_rate_bps(cqi, channel.carrier.forward_bandwidth) > max_unit_rate_bps) --cqi;
   return cqi;
+}
+
+ServiceTerms find_costliest_terms(const UplinkChannel& channel, ServiceTerms terms) {
+  const PairedMinimum minimum = PairedMinimum::from_terms(terms);
+  Cqi cqi = get_floor_cqi(channel, minimum);
+  if (minimum.uplink_bps == 0 || terms.uplink.determines_minimum || cqi == 0) return terms;
+  const auto get_rate_bps = [&](Cqi floor_cqi) -> double {
+    return get_unit_rate_bps(floor_cqi, channel.carrier.forward_bandwidth);
+  };
+  const double uplink_units =
+      minimum.uplink_bps / get_powered_unit_rate_bps(channel, minimum.uplink_bps);
+  const double lowest_rate_bps = minimum.uplink_bps * terms.get_uplink_ratio();
+  // A lower uplink minimum never takes more. A lower paired rate takes the most just below a rate
+  // at which the units of a CQI become too few for the uplink.
+  for (double max_units = minimum.rate_bps / get_rate_bps(cqi); cqi > 1; --cqi) {
+    const double rate_bps = std::ceil(uplink_units * get_rate_bps(cqi) / (1 + tolerance)) - 1;
+    if (rate_bps < lowest_rate_bps) break;
+    if (rate_bps / get_rate_bps(cqi - 1) <= max_units) continue;
+    max_units = rate_bps / get_rate_bps(cqi - 1);
+    terms.min_rate_bps = static_cast<std::uint32_t>(rate_bps);
+  }
+  return terms;
 }
 
 std::uint64_t compute_uplink_rate_bps(std::span<const UplinkRange> ranges) {
