@@ -12,6 +12,33 @@ namespace {
 constexpr double microdegrees_per_degree = 1e6;
 constexpr double metres_per_km = 1000;
 
+/// Returns the waypoints of the legs that overlap the epochs from `first_epoch` to `last_epoch`, or
+/// of the nearest leg.
+std::vector<Waypoint> decode_legs(const wire::Itinerary& itinerary, Epoch first_epoch,
+                                  Epoch last_epoch) {
+  std::vector<Waypoint> waypoints;
+  const int count = itinerary.epoch_steps_size();
+  Epoch epoch = 0;
+  double lat_microdeg = 0;
+  double lon_microdeg = 0;
+  for (int index = 0; index < count && (waypoints.size() < 2 || epoch <= last_epoch); ++index) {
+    epoch += itinerary.epoch_steps(index);
+    lat_microdeg += itinerary.lat_steps_microdeg(index);
+    lon_microdeg += itinerary.lon_steps_microdeg(index);
+    if (index + 2 < count && epoch + itinerary.epoch_steps(index + 1) <= first_epoch) continue;
+    waypoints.push_back({epoch, to_position({lat_microdeg / microdegrees_per_degree,
+                                             lon_microdeg / microdegrees_per_degree})});
+  }
+  return waypoints;
+}
+
+/// Returns the part of `itinerary` that decides where the terminal can be in `epoch`.
+Itinerary decode_current_part(const wire::Itinerary& itinerary, Epoch epoch) {
+  const Epoch delay_epochs = itinerary.delay_epochs();
+  return {decode_legs(itinerary, epoch - delay_epochs, epoch + delay_epochs),
+          itinerary.radius_m() / metres_per_km, delay_epochs};
+}
+
 }  // namespace
 
 wire::Itinerary encode_itinerary(std::span<const Waypoint> waypoints, double radius_km,
@@ -53,18 +80,7 @@ bool is_valid(const wire::Itinerary& itinerary) {
 }
 
 std::vector<Waypoint> decode_waypoints(const wire::Itinerary& itinerary) {
-  std::vector<Waypoint> waypoints;
-  Epoch epoch = 0;
-  double lat_microdeg = 0;
-  double lon_microdeg = 0;
-  for (int index = 0; index < itinerary.epoch_steps_size(); ++index) {
-    epoch += itinerary.epoch_steps(index);
-    lat_microdeg += itinerary.lat_steps_microdeg(index);
-    lon_microdeg += itinerary.lon_steps_microdeg(index);
-    waypoints.push_back({epoch, to_position({lat_microdeg / microdegrees_per_degree,
-                                             lon_microdeg / microdegrees_per_degree})});
-  }
-  return waypoints;
+  return decode_legs(itinerary, -Lifetime::unbounded, Lifetime::unbounded);
 }
 
 Itinerary decode_itinerary(const wire::Itinerary& itinerary) {
@@ -79,7 +95,8 @@ EpochRange get_epochs(const wire::Itinerary& itinerary) {
 }
 
 wire::TerminalPosition get_nominal_position(const wire::Itinerary& itinerary, Epoch epoch) {
-  return to_wire_position(to_lat_lon(decode_itinerary(itinerary).get_position(epoch)));
+  const Itinerary leg(decode_legs(itinerary, epoch, epoch), 0, 0);
+  return to_wire_position(to_lat_lon(leg.get_position(epoch)));
 }
 
 bool covers_terms(const ServiceTerms& booked_terms, const ServiceTerms& terms) {
@@ -94,7 +111,7 @@ std::uint32_t find_booked_epoch(const wire::BookingList& list, ServiceTerms term
     if ((rank_epoch == 0 || booking.rank_epoch() < rank_epoch) &&
         get_epochs(booking.itinerary()).contains(epoch) &&
         covers_terms(to_service_terms(booking.terms()), terms) &&
-        decode_itinerary(booking.itinerary()).contains(position, epoch)) {
+        decode_current_part(booking.itinerary(), epoch).contains(position, epoch)) {
       rank_epoch = booking.rank_epoch();
     }
   }

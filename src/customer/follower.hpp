@@ -10,7 +10,7 @@ namespace skylease::customer {
 /// The positions of a terminal that follows an itinerary. It moves in steps of a few seconds.
 class Follower {
  public:
-  /// `row` has an itinerary.
+  /// `row` has an itinerary, and outlives the follower.
   explicit Follower(const wire::Customer& row);
 
   wire::TerminalPosition get_position(Epoch epoch) const;
@@ -22,7 +22,7 @@ class Follower {
  private:
   Epoch get_step_start(Epoch epoch) const;
 
-  Itinerary itinerary_;
+  const wire::Itinerary& itinerary_;
   Epoch step_epochs_ = 0;
   Epoch phase_epochs_ = 0;
 };
@@ -33,6 +33,6 @@ inline wire::TerminalPosition get_row_position(const wire::Customer& row, Epoch 
 }
 
 /// Returns the time in which the nominal position moves one step on its fastest leg.
-Epoch compute_step_epochs(const Itinerary& itinerary);
+Epoch compute_step_epochs(const wire::Itinerary& itinerary);
 
 }  // namespace skylease::customer

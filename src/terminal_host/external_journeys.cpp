@@ -5,6 +5,12 @@
 #include "terminal_host/journeys.hpp"
 
 namespace skylease::terminal_host {
+namespace {
+
+/// Grant maps and the terminals' timers are handled between two calls.
+constexpr int max_journey_steps_per_call = 32;
+
+}  // namespace
 
 void ExternalTerminals::resume_journey(wire::Customer& row) {
   const Epoch epoch = get_epoch(context_.get_time());
@@ -47,7 +53,9 @@ void ExternalTerminals::schedule_journey(const wire::Customer& row) {
 
 void ExternalTerminals::advance_journeys() {
   const Epoch epoch = get_epoch(context_.get_time());
-  while (!journey_queue_.empty() && journey_queue_.begin()->first <= epoch) {
+  for (int count = 0; count < max_journey_steps_per_call && !journey_queue_.empty() &&
+                      journey_queue_.begin()->first <= epoch;
+       ++count) {
     const UserId user = journey_queue_.extract(journey_queue_.begin()).value().second;
     journey_epochs_.erase(user);
     wire::Customer row = cache_.get_rows().find_row(user).value();

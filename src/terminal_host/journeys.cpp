@@ -16,8 +16,7 @@ std::optional<Epoch> find_next_booking_change(const wire::Customer& row, Epoch e
     if (epoch >= end) continue;
     const Epoch change_epoch =
         epoch < start ? start
-                      : std::min(end, epoch + customer::compute_step_epochs(
-                                                  customer::decode_itinerary(booking.itinerary())));
+                      : std::min(end, epoch + customer::compute_step_epochs(booking.itinerary()));
     next_epoch = std::min(next_epoch.value_or(change_epoch), change_epoch);
   }
   return next_epoch;
