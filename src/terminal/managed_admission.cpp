@@ -98,7 +98,11 @@ void ManagedAdmissions::forward_request(Terminal& terminal, const TerminalReport
                               terminal.is_admitted() && !awaits_decision(terminal);
   if (!terminal.is_active() || is_measurement) {
     admission.next_transmission = infinite_time;
-    if (is_measurement) forwarder_({{report, admission.sequence}, report_version, node});
+    // With `keeps_terms`, the registry also passes it on for a request that is decided.
+    if (is_measurement)
+      forwarder_({{.report = report, .sequence = admission.sequence, .keeps_terms = true},
+                  report_version,
+                  node});
     return;
   }
   // The registry repeats a refused request under a new number, unless it has missed the refusal.

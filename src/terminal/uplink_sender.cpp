@@ -19,6 +19,28 @@ constexpr Duration max_overdue_repeat_interval = 700ms;
 static_assert(overdue_request_age + 2 * (max_overdue_repeat_interval + epoch_duration) +
                   max_receipt_timeout <
               answer_deadline);
+/// Nothing acknowledges a report that goes through the registry, so it is repeated.
+constexpr Duration uncovered_report_interval = 3s;
+
+/// Reports the move of a customer's minimum that has no signal through the registry, so that its
+/// region frees the capacity of its last position. The report stays due on the radio.
+void forward_uncovered_move(Terminal& terminal, Reporter& reporter, ManagedAdmissions& admissions,
+                            Time now, std::uint64_t& last_report_version) {
+  const AdmissionState& admission = terminal.admission;
+  ReportState& state = terminal.report;
+  if (!admission.is_managed || !terminal.is_admitted() || admission.terms.min_rate_bps == 0 ||
+      admission.is_changing || admission.next_transmission != infinite_time ||
+      now < state.last_transmission + uncovered_report_interval) {
+    return;
+  }
+  const ReportState previous = state;
+  const TerminalReport report = reporter.transmit_report(terminal);
+  state.pending = std::max(previous.pending, Priority::routine);
+  if (std::exchange(state.position, previous.position) == previous.position || !report.moving)
+    return;
+  admissions.request_measurement(terminal);
+  admissions.forward_request(terminal, report, ++last_report_version, AccessNodeId{});
+}
 
 }  // namespace
 
@@ -226,8 +248,11 @@ void UplinkSender::append_terminal(Terminal& terminal) {
       terminal.is_active() && epoch > std::max<Epoch>(clock_.get_current_epoch(), 0))
     return reviews_.schedule_review(terminal.user, get_epoch_start(epoch));
   std::optional<AccessNodeId> node = router_.select_node(terminal);
-  if (!node)
+  if (!node) {
+    forward_uncovered_move(terminal, reporter_, managed_admissions_, clock_.get_time(),
+                           last_batch_id_);
     return reviews_.schedule_review(terminal.user, clock_.get_time() + signal_search_interval);
+  }
   if (is_request && terminal.admission.is_managed) {
     managed_admissions_.forward_request(terminal, reporter_.transmit_report(terminal),
                                         ++last_batch_id_, *node);
