@@ -1,15 +1,22 @@
 #include "terminal_host/outside_filter.hpp"
 
 #include "protocol/rows.hpp"
+#include "radio/link_budget.hpp"
+#include "terminal/assessment.hpp"
+#include "terminal/floor_radio.hpp"
 
 namespace skylease::terminal_host {
 namespace {
+
+using terminal::get_beam_units;
 
 /// The time of a claim decides which map it is for, and that of a report which one is newer.
 constexpr Duration max_clock_lead = 20ms;
 constexpr Duration max_claim_delay = epoch_duration;
 /// The host adds its assignment.
 constexpr std::size_t max_message_bytes = max_payload_bytes - 16;
+/// A claim may be as far below the modelled channel as a plan with the default fade margin.
+constexpr int max_claim_margin_cqi_steps = 2;
 
 }  // namespace
 
@@ -69,6 +76,15 @@ bool OutsideFilter::filter_uplink(const wire::Uplink& uplink, Time now, wire::Up
     report.lat_deg = static_cast<float>(position.lat_deg);
     report.lon_deg = static_cast<float>(position.lon_deg);
     report.moving = observation.moving;
+    // A loss that has fallen is reported with a delay.
+    report.satellite_loss_db =
+        std::min(report.satellite_loss_db,
+                 std::max(observation.satellite_loss_db, terminal->report.satellite_loss_db));
+    report.cell_loss_db = std::min(
+        report.cell_loss_db, std::max(observation.cell_loss_db, terminal->report.cell_loss_db));
+    report.uplink_loss.steps =
+        std::min(report.uplink_loss.steps, UplinkLoss::from_db(observation.uplink_loss_db).steps);
+    report.demand_bps = terminal->admission.terms.limit_rate(report.demand_bps);
     report.lost_nodes.clear();
     for (const terminal::LostNode& lost : terminal->lost_nodes)
       report.lost_nodes.push_back(lost.node);
@@ -81,6 +97,55 @@ bool OutsideFilter::filter_uplink(const wire::Uplink& uplink, Time now, wire::Up
   filtered.set_terminal_host(uplink.terminal_host());
   filtered.set_urgent(uplink.urgent());
   filtered.set_batch(filtered_batch.SerializeAsString());
+  return true;
+}
+
+Cqi OutsideFilter::find_min_cqi(const terminal::Terminal& terminal, AccessNodeId node,
+                                BeamIndex beam, Epoch epoch) {
+  Cqi cqi = 0;
+  const auto lower_cqi = [&cqi](Cqi other) {
+    cqi = cqi == 0 || (other > 0 && other < cqi) ? other : cqi;
+  };
+  for (Epoch offset = 0; offset <= preferred_claim_epochs + 1; ++offset)
+    lower_cqi(radio_.get_cqi(terminal.user, node, to_beam_mask(beam), epoch + offset));
+  const auto minimum = PairedMinimum::from_terms(terminal.admission.terms);
+  if (cqi > 0 && minimum.uplink_bps > 0) {
+    const terminal::Observation observation = radio_.get_observation(terminal.user);
+    lower_cqi(
+        get_floor_cqi(terminal::make_uplink_channel(network_, node, cqi, observation), minimum));
+  }
+  if (cqi > 0) cqi = std::max(cqi - max_claim_margin_cqi_steps, 1);
+  if (const terminal::Link* const link = terminal.find_link(node)) {
+    for (const Floor floor : {link->grant.get_floor(), link->grant.floor.planned})
+      lower_cqi(floor.beam == beam ? floor.cqi : 0);
+  }
+  return cqi;
+}
+
+bool OutsideFilter::limit_units(const terminal::Terminal& terminal, AccessNodeId node, Epoch epoch,
+                                Claim& claim) {
+  if (claim.floor.cqi == 0) return true;  // A standby has no units.
+  if (claim.floor.beam >= network_.get_beam_count(node)) return false;
+  const Cqi channel_cqi =
+      radio_.get_cqi(terminal.user, node, to_beam_mask(claim.floor.beam), epoch);
+  const Cqi min_cqi = channel_cqi > 0 && claim.floor.cqi + max_claim_margin_cqi_steps >= channel_cqi
+                          ? claim.floor.cqi
+                          : find_min_cqi(terminal, node, claim.floor.beam, epoch);
+  if (min_cqi == 0) return false;
+  const Bandwidth bandwidth = network_.get_bandwidth(node);
+  const std::int64_t unit_bps = get_unit_rate_bps(claim.floor.cqi, bandwidth);
+  const Cqi cqi = claim.floor.cqi = std::max(claim.floor.cqi, min_cqi);
+  const ServiceTerms& terms = terminal.admission.terms;
+  claim.floor.unit_count = get_beam_units(claim.floor.unit_count * unit_bps, cqi, bandwidth);
+  if (claim.is_minimum() && terminal.get_token()) {
+    claim.floor.unit_count = std::min(
+        claim.floor.unit_count, get_beam_units(terminal.get_token()->min_rate_bps, cqi, bandwidth));
+    if (claim.floor.is_empty()) return false;
+  }
+  const auto cap_bps =
+      static_cast<std::uint32_t>(std::min<std::int64_t>(claim.cap_units * unit_bps, UINT32_MAX));
+  claim.cap_units =
+      std::max(claim.floor.unit_count, get_beam_units(terms.limit_rate(cap_bps), cqi, bandwidth));
   return true;
 }
 
@@ -98,8 +163,10 @@ bool OutsideFilter::filter_claims(AccessNodeId node, Time now, wire::ClaimReques
       if (rows_.contains(claim.user)) append_row(*request.mutable_claims(), claim);
       continue;
     }
-    if (!terminal || std::ranges::count(radio_.find_candidate_nodes(claim.user), node) == 0)
+    if (!terminal || std::ranges::count(radio_.find_candidate_nodes(claim.user), node) == 0 ||
+        !limit_units(*terminal, node, get_epoch(now), claim)) {
       continue;
+    }
     claim.entry_epoch = std::max(claim.entry_epoch, terminal->admission.entry_epoch);
     claim.weight = std::min(claim.weight, terminal->admission.terms.weight);
     append_row(*request.mutable_claims(), claim);

@@ -6,12 +6,13 @@
 namespace skylease::terminal_host {
 
 /// Makes the radio messages of an outside host safe to send in its name. Whatever decides a rank, a
-/// position or another host's timing comes from the cluster's own copy of each terminal.
+/// position, the units of a rate or another host's timing comes from the cluster's own copy of each
+/// terminal.
 class OutsideFilter {
  public:
-  OutsideFilter(const customer::CustomerRows& rows, terminal::TerminalGroup& terminals,
-                terminal::Radio& radio)
-      : rows_(rows), terminals_(terminals), radio_(radio) {}
+  OutsideFilter(const Network& network, const customer::CustomerRows& rows,
+                terminal::TerminalGroup& terminals, terminal::Radio& radio)
+      : network_(network), rows_(rows), terminals_(terminals), radio_(radio) {}
 
   /// Returns the message to send to `node`, or nothing if `payload` is malformed or not permitted.
   std::optional<wire::Message> filter_message(AccessNodeId node, std::string_view payload,
@@ -22,8 +23,16 @@ class OutsideFilter {
   const terminal::Terminal* find_active_terminal(UserId user) const;
   bool has_uplink_demand(UserId user) const;
   bool filter_uplink(const wire::Uplink& uplink, Time now, wire::Uplink& filtered);
+  /// Returns the lowest CQI that `terminal` has a reason to claim on `beam`, or 0 without a signal.
+  Cqi find_min_cqi(const terminal::Terminal& terminal, AccessNodeId node, BeamIndex beam,
+                   Epoch epoch);
+  /// Keeps the rates of `claim`, within the terms, at a CQI that the modelled channel justifies.
+  /// Returns false if there is none.
+  bool limit_units(const terminal::Terminal& terminal, AccessNodeId node, Epoch epoch,
+                   Claim& claim);
   bool filter_claims(AccessNodeId node, Time now, wire::ClaimRequest& request);
 
+  const Network& network_;
   const customer::CustomerRows& rows_;
   terminal::TerminalGroup& terminals_;
   terminal::Radio& radio_;

@@ -19,7 +19,7 @@ constexpr int max_rows_per_page = 200;
 OutsideRelay::OutsideRelay(const Environment& environment, wire::HostEnrolment enrolment)
     : environment_(environment),
       enrolment_(std::move(enrolment)),
-      filter_(environment.rows, environment.terminals, environment.radio),
+      filter_(environment.network, environment.rows, environment.terminals, environment.radio),
       call_context_(
           [this] { return environment_.context.get_time(); },
           [this](const Envelope& /*envelope*/, std::string_view payload) {
@@ -104,12 +104,10 @@ bool OutsideRelay::dispatch_datagram(const terminal::OutsideDatagram& datagram) 
   if (datagram.channel >= environment_.network.get_access_node_count()) return false;
   if (!is_connected_) return true;
   const auto node = to_id<AccessNodeId>(datagram.channel);
-  const std::optional<wire::Message> message = filter_.filter_message(node, datagram.payload, now);
+  std::optional<wire::Message> message = filter_.filter_message(node, datagram.payload, now);
   if (!message) return false;
-  if (const wire::ClaimRequest& request = message->claim_request(); request.claims_size() > 0) {
-    floor_limiter_.handle_claims(node, decode_rows<Claim>(request.claims()).value(),
-                                 Time(request.sent_us()), now);
-  }
+  if (message->claim_request().claims_size() > 0)
+    floor_limiter_.limit_claims(node, *message->mutable_claim_request(), now);
   environment_.terminals.forward_message(node, *message);
   return true;
 }

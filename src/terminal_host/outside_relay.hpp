@@ -52,7 +52,7 @@ class OutsideRelay {
   wire::HostEnrolment enrolment_;
   terminal::EnrolmentKey key_{};
   OutsideFilter filter_;
-  FloorLimiter floor_limiter_{environment_.terminals};
+  FloorLimiter floor_limiter_{environment_.network, environment_.terminals, environment_.radio};
   terminal::MemoryContext call_context_;
   rpc::Endpoint endpoint_;
   TokenBucket datagram_tokens_;

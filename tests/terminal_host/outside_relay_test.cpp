@@ -1,8 +1,6 @@
 // A scripted outside host, which has the key and breaks the rules.
 #include "terminal_host/outside_relay.hpp"
 
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "core/outside_datagrams.hpp"
@@ -102,7 +100,9 @@ class OutsideRelayTest : public GroupFixture {
       const DecodedMessage decoded = decode_message(sent);
       for (const Claim& each : decoded.claims) {
         if (each.is_release()) floor_nodes.erase(to_index(decoded.node));
-        if (each.is_minimum()) floor_nodes.insert(to_index(decoded.node));
+        if (each.cap_units == 0) continue;
+        floor_nodes.insert(to_index(decoded.node));
+        granted_claims[to_index(decoded.node)] = each;
       }
     }
   }
@@ -113,10 +113,12 @@ class OutsideRelayTest : public GroupFixture {
     for (int node_index = 0; node_index < node_count; ++node_index) {
       if (node_index == failed_node) continue;
       MapContent content;
-      const bool has_floor = floor_nodes.contains(node_index);
-      if (std::exchange(is_mapped[node_index], has_floor) != has_floor) {
-        if (has_floor) content.grants = {make_claimed_grant(claim)};
-        if (!has_floor) content.removed_users = {user};
+      const auto granted = floor_nodes.contains(node_index)
+                               ? std::optional(granted_claims[node_index])
+                               : std::nullopt;
+      if (std::exchange(mapped_claims[node_index], granted) != granted) {
+        if (granted) content.grants = {make_claimed_grant(*granted)};
+        if (!granted) content.removed_users = {user};
       }
       send_map(node_index, epoch, content);
     }
@@ -127,8 +129,32 @@ class OutsideRelayTest : public GroupFixture {
     apply_sent_claims();
   }
 
-  std::set<int> floor_nodes;
-  std::array<bool, node_count> is_mapped{};
+  TerminalReport relay_report(const TerminalReport& report) {
+    wire::UplinkBatch batch;
+    batch.set_batch_id(context.now.count());
+    append_row(*batch.mutable_reports(), report);
+    wire::Message message;
+    message.mutable_uplink()->set_batch(batch.SerializeAsString());
+    batch.ParseFromString(relay_message(message).value().uplink().batch());
+    return decode_rows<TerminalReport>(batch.reports()).value().at(0);
+  }
+
+  int count_floor_units() const {
+    int unit_count = 0;
+    for (const int node_index : floor_nodes)
+      unit_count += granted_claims[node_index].floor.unit_count;
+    return unit_count;
+  }
+
+  Claim make_part(int unit_count) const {
+    Claim part = claim;
+    part.floor.unit_count = unit_count;
+    return part;
+  }
+
+  std::set<int> floor_nodes;  ///< Also those with a share or a first unit.
+  std::array<Claim, node_count> granted_claims;
+  std::array<std::optional<Claim>, node_count> mapped_claims;
   std::optional<int> failed_node;
   const AdmissionToken token{user, 2, 64'000, 5, 9000, 0, 42};
   const Claim claim{.user = user,
@@ -210,14 +236,101 @@ class OutsideRelayWithTwoLinksTest : public OutsideRelayTest {
   OutsideRelayWithTwoLinksTest() : OutsideRelayTest(/*max_links=*/2) {}
 };
 
-TEST_F(OutsideRelayWithTwoLinksTest, KnownIssueEachFloorCarriesTheWholeMinimum) {
+TEST_F(OutsideRelayWithTwoLinksTest, SecondWholeFloorEnds) {
   relay_claims({{0, claim}, {1, claim}});
   for (int count = 0; count < 50; ++count) run_epoch();
-  ASSERT_FALSE(floor_nodes.empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(floor_nodes.size(), 1), "floor_nodes");
+  EXPECT_EQ(floor_nodes.size(), 1);
 }
 
-TEST_F(OutsideRelayTest, KnownIssueBestEffortClaimsExceedTheLinkLimit) {
+TEST_F(OutsideRelayWithTwoLinksTest, RepeatedPartsExceedTheMinimumOnlyWithinTheBudget) {
+  const Claim part = make_part(claim.floor.unit_count - 1);
+  int excess_epoch_count = 0;
+  for (int count = 0; count < 200; ++count) {
+    relay_claims({{0, part}, {1, part}, {2, part}, {3, part}});
+    ASSERT_LE(count_floor_units(), 2 * claim.floor.unit_count + 3) << count;
+    run_epoch();
+    excess_epoch_count += count_floor_units() > claim.floor.unit_count;
+  }
+  EXPECT_LE(excess_epoch_count, 20 + 200 / 5);
+}
+
+TEST_F(OutsideRelayWithTwoLinksTest, LastingPartsShrinkToTheMinimum) {
+  const Claim part = make_part(claim.floor.unit_count - 1);
+  relay_claims({{0, part}, {1, part}});
+  for (int count = 0; count < 50; ++count) run_epoch();
+  EXPECT_EQ(count_floor_units(), claim.floor.unit_count);
+}
+
+TEST_F(OutsideRelayWithTwoLinksTest, SplitMinimumAndItsHandoversLoseNoUnit) {
+  const Claim first = make_part(claim.floor.unit_count / 2);
+  const Claim second = make_part(claim.floor.unit_count - first.floor.unit_count);
+  int node_index = 0;
+  relay_claims({{0, first}, {1, second}});
+  for (int handover = 0; handover < 10; ++handover) {
+    for (int count = 0; count < 30; ++count) run_epoch();
+    ASSERT_EQ(count_floor_units(), claim.floor.unit_count) << handover;
+    const int next_index = 2 - node_index;
+    relay_claims({{next_index, first}, {next_index + 1, second}});
+    for (int count = 0; count < 4; ++count) run_epoch();
+    ASSERT_EQ(count_floor_units(), 2 * claim.floor.unit_count) << handover;
+    relay_claims({{node_index, {.user = user}}, {node_index + 1, {.user = user}}});
+    node_index = next_index;
+  }
+}
+
+TEST_F(OutsideRelayWithTwoLinksTest, FailingFloorIsReplacedWithoutBudget) {
+  for (int count = 0; count < 100; ++count) {
+    relay_claims({{0, claim}, {1, claim}});
+    run_epoch();
+  }
+  radio.cqis = {granted_cqi - 1, granted_cqi - 1, 10, 10};
+  relay_claims({{2, claim}});
+  for (int count = 0; count < 30; ++count) {
+    run_epoch();
+    ASSERT_TRUE(floor_nodes.contains(2)) << count;
+    ASSERT_EQ(granted_claims[2].floor, claim.floor) << count;
+  }
+}
+
+TEST_F(OutsideRelayTest, SharesAndFirstUnitsThatTheProgramKeepsEndBeyondTheLinkLimit) {
+  const Claim first_unit{
+      .user = user, .kind = ClaimKind::first_unit, .floor = {0, granted_cqi, 1}, .cap_units = 1};
+  const Claim share{
+      .user = user, .kind = ClaimKind::share, .floor = {0, granted_cqi}, .cap_units = 100};
+  relay_claims({{0, claim}});
+  for (const Claim& extra : {first_unit, share}) {
+    for (int count = 0; count < 100; ++count) run_epoch();
+    relay_claims({{1, extra}});
+    ASSERT_THAT(floor_nodes, testing::ElementsAre(0, 1));
+    for (int count = 0; count < 25; ++count) run_epoch();
+    EXPECT_THAT(floor_nodes, testing::ElementsAre(0));
+  }
+}
+
+TEST_F(OutsideRelayTest, ClaimGetsOnlyTheUnitsThatTheModelledChannelNeeds) {
+  Claim wasteful = claim;
+  wasteful.floor = make_floor(64'000, /*cqi=*/1);
+  wasteful.cap_units = wasteful.floor.unit_count;
+  radio.cqis = {10, 3, 0, 10};
+  relay_claims({{0, wasteful}, {1, wasteful}, {2, wasteful}});
+  EXPECT_THAT(floor_nodes, testing::ElementsAre(0, 1));
+  EXPECT_EQ(granted_claims[0].floor, make_floor(64'000, /*cqi=*/8));
+  EXPECT_EQ(granted_claims[1].floor, wasteful.floor);
+}
+
+TEST_F(OutsideRelayTest, MaximumRateLimitsTheStatedDemandAndTheCapOfAClaim) {
+  group.assign_decision(RegionId{0}, {.user = user,
+                                      .sequence = 3,
+                                      .terms = {.min_rate_bps = 64'000, .max_rate_bps = 128'000},
+                                      .token = token});
+  Claim unlimited = claim;
+  unlimited.cap_units = units_per_beam;
+  relay_claims({{0, unlimited}});
+  EXPECT_EQ(granted_claims[0].cap_units, make_floor(128'000).unit_count);
+  EXPECT_EQ(relay_report({.user = user, .demand_bps = UINT32_MAX}).demand_bps, 128'000);
+}
+
+TEST_F(OutsideRelayTest, BestEffortClaimsKeepTheLinkLimit) {
   const Claim share{
       .user = user, .kind = ClaimKind::share, .floor = {.cqi = claim.floor.cqi}, .cap_units = 100};
   std::set<AccessNodeId> share_nodes;
@@ -236,7 +349,7 @@ TEST_F(OutsideRelayTest, KnownIssueBestEffortClaimsExceedTheLinkLimit) {
   }
   ASSERT_FALSE(share_nodes.empty());
   // A handover may use twice `max_links`.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(share_nodes.size(), 2), "share_nodes");
+  EXPECT_LE(share_nodes.size(), 2);
 }
 
 TEST_F(OutsideRelayTest, ClockOfTheProgramReachesNoAccessNode) {
@@ -273,16 +386,15 @@ TEST_F(OutsideRelayTest, UplinkLosesItsRequestsAndGetsTheKnownPosition) {
   EXPECT_FALSE(relay_message(message));
 }
 
-TEST_F(OutsideRelayTest, KnownIssueStatedLossIsTrusted) {
-  wire::UplinkBatch batch;
-  batch.set_batch_id(context.now.count());
-  append_row(*batch.mutable_reports(), TerminalReport{.user = user, .satellite_loss_db = 10});
-  wire::Message message;
-  message.mutable_uplink()->set_batch(batch.SerializeAsString());
-  ASSERT_TRUE(batch.ParseFromString(relay_message(message).value().uplink().batch()));
-  const TerminalReport relayed = decode_rows<TerminalReport>(batch.reports()).value().at(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(relayed.satellite_loss_db, radio.observation.satellite_loss_db),
-                          "satellite_loss_db");
+TEST_F(OutsideRelayTest, StatedLossIsAtMostTheModelledOne) {
+  radio.observation.satellite_loss_db = 4;
+  const TerminalReport relayed = relay_report({.user = user,
+                                               .satellite_loss_db = 10,
+                                               .cell_loss_db = 10,
+                                               .uplink_loss = UplinkLoss::from_db(10)});
+  EXPECT_EQ(relayed.satellite_loss_db, radio.observation.satellite_loss_db);
+  EXPECT_EQ(relayed.cell_loss_db, 0);
+  EXPECT_EQ(relayed.uplink_loss.to_db(), 0);
 }
 
 TEST_F(OutsideRelayTest, ChangedAndReplayedDatagramsAreRejected) {
