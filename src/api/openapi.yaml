@@ -957,7 +957,7 @@ components:
       properties:
         version: {type: integer}
         host: {type: integer, description: The outside_host of its terminals}
-        key: {type: string}
+        key: {type: string, description: "The program's private key, which the cluster does not keep"}
         address: {type: string}
         relays: {type: array, items: {type: string}}
 

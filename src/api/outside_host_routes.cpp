@@ -1,6 +1,4 @@
 // The routes that enrol terminal hosts outside the cluster. See journal/outside-hosts.md.
-#include <sodium/randombytes.h>
-
 #include "api/request_body.hpp"
 #include "api/routes.hpp"
 #include "api/terminal_changes.hpp"
@@ -32,12 +30,13 @@ HttpResponse enrol_host(ClusterView& view, const fs::path& directory, const Rout
   body.require_keys({"address"});
   terminal::Enrolment enrolment{
       .address = terminal::parse_endpoint(body.read_string("address").value(), "address")};
-  randombytes_buf(enrolment.key.data(), enrolment.key.size());
+  enrolment.key = terminal::draw_private_key();
   const wire::ClusterConfig config = runtime::ClusterDirectory(directory).read_config();
 
   wire::TerminalChange change;
   change.set_deletes_terminal(true);
-  change.mutable_enrolment()->set_key(enrolment.key.data(), enrolment.key.size());
+  change.mutable_enrolment()->set_key(
+      terminal::encode_stored_key(terminal::compute_public_key(enrolment.key)));
   change.mutable_enrolment()->set_ipv4_address(enrolment.address.ipv4_address);
   change.mutable_enrolment()->set_port(enrolment.address.port);
   if (request.path_parameters.contains("host")) {

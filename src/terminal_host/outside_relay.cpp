@@ -28,8 +28,6 @@ OutsideRelay::OutsideRelay(const Environment& environment, wire::HostEnrolment e
       endpoint_(call_context_, environment.address,
                 std::bind_front(&OutsideRelay::answer_poll, this)),
       datagram_tokens_(datagram_limit) {
-  std::copy_n(enrolment_.key().begin(), std::min(enrolment_.key().size(), key_.size()),
-              key_.begin());
   const customer::CustomerRows& rows = environment.rows;
   for (std::optional<UserId> user = rows.find_next_user(0, UINT32_MAX); user;
        user = rows.find_next_user(to_index(*user) + 1, UINT32_MAX)) {
@@ -72,7 +70,7 @@ void OutsideRelay::send_datagram(terminal::OutsideDatagram datagram) {
   environment_.context.send_message(
       {environment_.address, outside_address},
       std::string(reinterpret_cast<const char*>(&endpoint), sizeof endpoint) +
-          terminal::seal_datagram(key_, outbound_marker, datagram));
+          terminal::seal_datagram(keys_, outbound_marker, datagram));
 }
 
 void OutsideRelay::forward_downlink(AccessNodeId node, std::string_view payload) {
@@ -81,7 +79,7 @@ void OutsideRelay::forward_downlink(AccessNodeId node, std::string_view payload)
 }
 
 void OutsideRelay::handle_datagram(std::string_view bytes) {
-  const auto datagram = terminal::open_datagram(key_, inbound_marker, bytes);
+  const auto datagram = terminal::open_datagram(keys_, inbound_marker, bytes);
   if (!datagram || !dispatch_datagram(*datagram)) ++rejected_count_;
 }
 
@@ -120,6 +118,9 @@ bool OutsideRelay::answer_hello(const terminal::OutsideDatagram& datagram) {
   }
   hello.set_cluster_time_us(environment_.context.get_time().count());
   hello.set_assignment(environment_.assignment);
+  hello.clear_relay_public_key();
+  if (keys_.session_key != keys_.hello_key)
+    hello.set_relay_public_key(public_key_.data(), public_key_.size());
   send_datagram({datagram.sender_id == peer_id_ ? id_ : next_id_, datagram.sender_id, 0,
                  terminal::hello_channel, hello.SerializeAsString()});
   return true;

@@ -50,7 +50,9 @@ class OutsideRelay {
 
   Environment environment_;
   wire::HostEnrolment enrolment_;
-  terminal::EnrolmentKey key_{};
+  terminal::EnrolmentKey private_key_ = terminal::draw_private_key();
+  terminal::EnrolmentKey public_key_ = terminal::compute_public_key(private_key_);
+  terminal::ChannelKeys keys_ = terminal::compute_relay_keys(enrolment_.key(), private_key_);
   OutsideFilter filter_;
   FloorLimiter floor_limiter_{environment_.network, environment_.terminals, environment_.radio};
   terminal::MemoryContext call_context_;

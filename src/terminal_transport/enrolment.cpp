@@ -13,7 +13,8 @@
 namespace skylease::terminal {
 namespace {
 
-constexpr int format_version = 1;
+constexpr int format_version = 2;
+constexpr int shared_key_version = 1;
 
 std::string format_endpoint(UdpEndpoint endpoint) {
   const std::uint32_t address = endpoint.ipv4_address;
@@ -43,11 +44,12 @@ UdpEndpoint parse_endpoint(const std::string& text, std::string_view description
 std::string serialize_enrolment(const Enrolment& enrolment) {
   std::vector<std::string> relays(enrolment.relays.size());
   std::ranges::transform(enrolment.relays, relays.begin(), format_endpoint);
-  return nlohmann::ordered_json{{"version", format_version},
-                                {"host", to_index(enrolment.host)},
-                                {"key", fmt::format("{:02x}", fmt::join(enrolment.key, ""))},
-                                {"address", format_endpoint(enrolment.address)},
-                                {"relays", relays}}
+  return nlohmann::ordered_json{
+             {"version", enrolment.is_key_shared ? shared_key_version : format_version},
+             {"host", to_index(enrolment.host)},
+             {"key", fmt::format("{:02x}", fmt::join(enrolment.key, ""))},
+             {"address", format_endpoint(enrolment.address)},
+             {"relays", relays}}
              .dump() +
          "\n";
 }
@@ -61,13 +63,14 @@ Enrolment read_enrolment(const std::filesystem::path& path) try {
   for (const auto& relay : document.at("relays"))
     enrolment.relays.push_back(parse_endpoint(relay, "relays"));
   const std::string key = document.at("key");
-  if (document.at("version") != format_version || enrolment.relays.empty() ||
-      key.size() != 2 * enrolment.key.size() ||
+  enrolment.is_key_shared = document.at("version") == shared_key_version;
+  if ((document.at("version") != format_version && !enrolment.is_key_shared) ||
+      enrolment.relays.empty() || key.size() != 2 * enrolment.key.size() ||
       sodium_hex2bin(enrolment.key.data(), enrolment.key.size(), key.data(), key.size(), nullptr,
                      nullptr, nullptr) != 0) {
     throw InputError(
-        fmt::format("{}: expected version {}, a relay, and a key of {} hexadecimal digits",
-                    path.string(), format_version, 2 * enrolment.key.size()));
+        fmt::format("{}: expected version {} or {}, a relay, and a key of {} hexadecimal digits",
+                    path.string(), shared_key_version, format_version, 2 * enrolment.key.size()));
   }
   return enrolment;
 } catch (const nlohmann::json::exception& error) {

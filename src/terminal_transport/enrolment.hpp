@@ -16,9 +16,10 @@ struct UdpEndpoint {
 /// What an outside terminal host needs to reach its cluster.
 struct Enrolment {
   TerminalHostId host{};
-  EnrolmentKey key{};
+  EnrolmentKey key{};               ///< A private key, unless `is_key_shared`.
   UdpEndpoint address;              ///< Its own, as the cluster reaches it.
   std::vector<UdpEndpoint> relays;  ///< One for each instance of the host.
+  bool is_key_shared = false;  ///< The enrolment is of version 1, and the cluster stores `key`.
 };
 
 /// Throws InputError, which starts with `description`, unless `text` is `IPV4:PORT`.

@@ -25,10 +25,30 @@ struct OutsideDatagram {
   std::string payload;  ///< At most `max_payload_bytes`.
 };
 
+struct ChannelKeys {
+  /// Of `hello_channel`: the program's public key, which the cluster stores.
+  EnrolmentKey hello_key{};
+  /// Of all other channels. It needs the private key of the program or of the relay's process.
+  EnrolmentKey session_key{};
+};
+
+/// Returns a random private key.
+EnrolmentKey draw_private_key();
+EnrolmentKey compute_public_key(const EnrolmentKey& private_key);
+/// Returns nothing unless `peer_public_key` is a valid X25519 key.
+std::optional<EnrolmentKey> compute_session_key(const EnrolmentKey& private_key,
+                                                std::string_view peer_public_key);
+
+/// Returns the `HostEnrolment.key` of a program's `public_key`. It has one more byte than the
+/// shared secret of an enrolment of version 1.
+std::string encode_stored_key(const EnrolmentKey& public_key);
+/// Returns the keys of a relay with `private_key` for the `HostEnrolment.key` `stored_key`.
+ChannelKeys compute_relay_keys(std::string_view stored_key, const EnrolmentKey& private_key);
+
 /// `marker` is that of the direction, from core/outside_datagrams.hpp.
-std::string seal_datagram(const EnrolmentKey& key, char marker, const OutsideDatagram& datagram);
+std::string seal_datagram(const ChannelKeys& keys, char marker, const OutsideDatagram& datagram);
 /// Returns nothing unless `bytes` is a result of `seal_datagram` with these arguments.
-std::optional<OutsideDatagram> open_datagram(const EnrolmentKey& key, char marker,
+std::optional<OutsideDatagram> open_datagram(const ChannelKeys& keys, char marker,
                                              std::string_view bytes);
 /// Returns secure random bits that are not 0.
 std::uint64_t draw_identifier();

@@ -36,6 +36,8 @@ sockaddr_in to_socket_address(UdpEndpoint endpoint) {
 
 RelayConnection::RelayConnection(Enrolment enrolment)
     : enrolment_(std::move(enrolment)),
+      keys_{enrolment_.is_key_shared ? enrolment_.key : compute_public_key(enrolment_.key),
+            draw_private_key()},
       socket_(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
   const auto bind_address = [this](std::uint32_t ipv4_address) {
     const sockaddr_in address = to_socket_address({ipv4_address, enrolment_.address.port});
@@ -70,7 +72,7 @@ Time RelayConnection::get_time() {
 void RelayConnection::send_to_endpoint(std::size_t index, std::uint16_t channel,
                                        std::string_view payload) {
   const std::string bytes = seal_datagram(
-      enrolment_.key, inbound_marker,
+      keys_, inbound_marker,
       {id_, relay_ ? relay_->id : 0, ++last_sequence_, channel, std::string(payload)});
   const sockaddr_in address = to_socket_address(enrolment_.relays[index]);
   ::sendto(socket_, bytes.data(), bytes.size(), 0, reinterpret_cast<const sockaddr*>(&address),
@@ -91,8 +93,11 @@ void RelayConnection::handle_hello(const OutsideDatagram& datagram) {
       (is_connected() && hello.assignment() < relay_->assignment)) {
     return;
   }
-  if (!relay_ || relay_->id != datagram.sender_id)
+  if (!relay_ || relay_->id != datagram.sender_id) {
     relay_ = {datagram.sender_id, hello.assignment(), datagram.sequence, hello.endpoint_index()};
+    keys_.session_key =
+        compute_session_key(enrolment_.key, hello.relay_public_key()).value_or(keys_.hello_key);
+  }
   relay_->contact_time = now;
   if (clock_samples_.size() == max_clock_sample_count) clock_samples_.pop_front();
   clock_samples_.push_back({round_trip, Time(hello.cluster_time_us()) + round_trip / 2 - now});
@@ -103,8 +108,8 @@ std::optional<OutsideDatagram> RelayConnection::receive_datagram() {
   for (std::array<char, 2048> buffer{};;) {
     const ssize_t size = ::recv(socket_, buffer.data(), buffer.size(), 0);
     if (size < 0) return std::nullopt;
-    auto datagram = open_datagram(enrolment_.key, outbound_marker,
-                                  {buffer.data(), static_cast<std::size_t>(size)});
+    auto datagram =
+        open_datagram(keys_, outbound_marker, {buffer.data(), static_cast<std::size_t>(size)});
     if (!datagram || datagram->receiver_id != id_) continue;
     if (datagram->channel == hello_channel) {
       handle_hello(*datagram);

@@ -46,6 +46,7 @@ class RelayConnection {
   void handle_hello(const OutsideDatagram& datagram);
 
   Enrolment enrolment_;
+  ChannelKeys keys_;
   int socket_ = -1;
   std::uint64_t id_ = draw_identifier();
   std::uint64_t last_sequence_ = 0;

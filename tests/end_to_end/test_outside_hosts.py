@@ -121,6 +121,17 @@ def test_enrolment_reserves_an_unused_host(program, example, tmp_path):
     assert result.returncode == 2 and "64 hexadecimal digits" in result.stderr
 
 
+def test_cluster_and_its_backup_lack_the_key_of_an_outside_host(program, tmp_path):
+    path = tmp_path / "enrolment.json"
+    with start_ring(program, tmp_path) as (cluster, client):
+        enrol_ferry(client, path)
+        cluster.run_command("backup", "--output", tmp_path / "backup")
+    key = bytes.fromhex(json.loads(path.read_text())["key"])
+    files = [file for file in tmp_path.rglob("*") if file.is_file()]
+    assert {"raft.log", "terminals.log"} <= {file.name for file in files}
+    assert not [file for file in files if key in file.read_bytes()]
+
+
 def test_schedule_stream_has_every_epoch_and_the_units_of_a_link(program, tmp_path):
     with start_ring(program, tmp_path) as (_, client):
         ferry = client.create_terminal(0, 12)

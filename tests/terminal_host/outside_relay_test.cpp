@@ -28,8 +28,12 @@ class OutsideRelayTest : public GroupFixture {
                                         .terms = {.min_rate_bps = 64'000, .max_links = max_links},
                                         .token = token});
     run_until(context.now + epoch_duration);
+    start_relay(encode_stored_key(keys.hello_key));
+  }
+
+  void start_relay(const std::string& stored_key) {
     wire::HostEnrolment enrolment;
-    enrolment.set_key(key.data(), key.size());
+    enrolment.set_key(stored_key);
     relay.emplace(
         terminal_host::OutsideRelay::Environment{
             network, relay_context, to_address(TerminalHostId{0}), 0, rows, group, radio},
@@ -38,17 +42,22 @@ class OutsideRelayTest : public GroupFixture {
   }
 
   std::string seal_message(std::uint16_t channel, const std::string& payload) {
-    return seal_datagram(key, inbound_marker, {program_id, relay_id, ++sequence, channel, payload});
+    return seal_datagram(keys, inbound_marker,
+                         {program_id, relay_id, ++sequence, channel, payload});
   }
 
   void connect_program(std::uint64_t id) {
     program_id = id;
     relay_context.now = context.now;
     relay->handle_datagram(seal_message(hello_channel, ""));
-    relay_id = open_datagram(key, outbound_marker,
-                             relay_context.messages.back().payload.substr(sizeof(OutsideEndpoint)))
-                   .value()
-                   .sender_id;
+    const OutsideDatagram answer =
+        open_datagram(keys, outbound_marker,
+                      relay_context.messages.back().payload.substr(sizeof(OutsideEndpoint)))
+            .value();
+    relay_id = answer.sender_id;
+    wire::OutsideHello hello;
+    hello.ParseFromString(answer.payload);
+    keys.session_key = compute_session_key(key, hello.relay_public_key()).value_or(keys.hello_key);
     send_poll();
   }
 
@@ -170,6 +179,7 @@ class OutsideRelayTest : public GroupFixture {
     }
   } relay_context;
   std::optional<terminal_host::OutsideRelay> relay;
+  ChannelKeys keys{compute_public_key(key)};
   std::uint64_t program_id = 0;
   std::uint64_t relay_id = 0;
   std::uint64_t sequence = 0;
@@ -411,6 +421,19 @@ TEST_F(OutsideRelayTest, ChangedAndReplayedDatagramsAreRejected) {
   sequence = 0;
   connect_program(/*id=*/78);
   EXPECT_FALSE(relay_bytes(unsent));
+  EXPECT_TRUE(relay_message(make_claim(claim)));
+}
+
+TEST_F(OutsideRelayTest, StoredKeyRunsNoTerminal) {
+  EXPECT_TRUE(relay_message(make_claim(claim)));
+  keys.session_key = keys.hello_key;
+  EXPECT_FALSE(relay_message(make_claim(claim)));
+}
+
+TEST_F(OutsideRelayTest, EnrolmentWithASharedKeyStillConnects) {
+  keys = {key, key};
+  start_relay({key.begin(), key.end()});
+  EXPECT_EQ(keys.session_key, key);
   EXPECT_TRUE(relay_message(make_claim(claim)));
 }
 
