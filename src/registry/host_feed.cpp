@@ -14,6 +14,10 @@ constexpr Duration overload_report_lifetime = 5s;
 /// An overload that lasts this long shows a lack of CPU time, and not a burst. One timely poll
 /// would release all waiting changes at once, so the host counts as overloaded for as long again.
 constexpr Duration min_sustained_overload = 1s;
+/// Only `recover` and `restore` raise the term by this much at once.
+constexpr Term min_recovery_term_step = 100'000;
+/// After that, a leader waits this long for the first poll of each instance.
+constexpr Duration recovery_poll_timeout = 2s;
 
 template <typename Actions>
 void run_due_actions(Actions& actions, std::uint64_t limit) {
@@ -58,10 +62,14 @@ bool HostFeed::handle_poll(const rpc::Ticket& ticket, const wire::FeedPoll& poll
     host.recovery_end = host.poll_time + std::min(duration, overload_report_lifetime);
   }
   host.is_cache_damaged = poll.is_cache_damaged();
-  host.cursor =
-      environment_.table.contains_cursor(poll.cursor()) ? poll.cursor() : wire::FeedCursor();
+  const bool has_valid_cursor = environment_.table.contains_cursor(poll.cursor());
+  host.cursor = has_valid_cursor ? poll.cursor() : wire::FeedCursor();
+  // A host compares the row counts at the end of the feed.
+  host.may_have_lost_rows = !has_valid_cursor || poll.has_lost_rows() ||
+                            (host.may_have_lost_rows && !host.has_complete_page);
   environment_.unacknowledged_changes.acknowledge_changes(ticket.caller, host.cursor.revision());
   register_ranges(ticket.caller, poll);
+  lost_rows_.handle_poll(id, poll);
   return true;
 }
 
@@ -92,9 +100,29 @@ void HostFeed::register_ranges(NodeAddress instance, const wire::FeedPoll& poll)
   }
 }
 
+bool HostFeed::may_have_lost_rows(TerminalHostId host) const {
+  const Time now = environment_.get_time();
+  const bool awaits_polls =
+      environment_.replica.get_term() - previous_term_ >= min_recovery_term_step &&
+      now < start_time_ + recovery_poll_timeout;
+  for (std::uint32_t index = 0; index < environment_.network.get_instance_count(host); ++index) {
+    const auto found = hosts_.find(get_instance_address(host, index));
+    if (found == hosts_.end() ? awaits_polls
+                              : found->second.may_have_lost_rows &&
+                                    now < found->second.poll_time + host_silence_timeout)
+      return true;
+  }
+  return false;
+}
+
 bool HostFeed::has_unimported_host() const {
   const Network& network = environment_.network;
   const CustomerTable& table = environment_.table;
+  const auto has_lost_rows = [&](const auto& entry) {
+    return may_have_lost_rows(network.get_terminal_host(to_id<UserId>(entry.first)));
+  };
+  if (lost_rows_.is_importing() || std::ranges::any_of(table.get_ranges(), has_lost_rows))
+    return true;
   if (table.is_new_cluster()) return false;
   for (std::uint32_t index = network.get_first_customer_host();
        index < network.get_terminal_host_count(); ++index) {
@@ -109,7 +137,7 @@ bool HostFeed::is_responsive(TerminalHostId host) const {
   // `recover` has lost a later assignment, so the table names an instance that can lack rows.
   if (get_started_assignment(host) > environment_.table.get_assignment(host)) return false;
   const auto found = hosts_.find(get_assigned_instance(host));
-  return found != hosts_.end() &&
+  return found != hosts_.end() && !may_have_lost_rows(host) &&
          environment_.get_time() < found->second.poll_time + host_silence_timeout;
 }
 
@@ -177,6 +205,7 @@ void HostFeed::answer_poll(TerminalHostId id, Host& host, Time now) {
                           {page.rows_size(), static_cast<std::int64_t>(page.ByteSizeLong())},
                           page.is_complete(), now);
     if (page.is_complete()) host.active_time = host.poll_time;
+    if (page.is_complete()) page.set_total_row_count(feed.size());
     page.set_grants_read_lease(page.is_complete() && may_grant_lease);
     if (page.grants_read_lease()) host.lease_end = host.poll_time + customer::read_lease_duration;
     if (page.is_complete() && !host.ready_time) host.ready_time = now;
@@ -186,6 +215,7 @@ void HostFeed::answer_poll(TerminalHostId id, Host& host, Time now) {
         get_instance_status(get_assigned_address(id, page.started_assignment())).silence;
     if (silence >= instance_silence_timeout) page.set_failure_age_ms(silence / 1ms);
   }
+  host.has_complete_page = page.is_complete();
   pusher_.handle_page(host.ticket->caller,
                       page.is_complete() ? std::optional(page.cursor().revision()) : std::nullopt);
   environment_.endpoint.send_reply(*std::exchange(host.ticket, std::nullopt),

@@ -6,6 +6,7 @@
 
 #include "registry/feed_throttle.hpp"
 #include "registry/importer.hpp"
+#include "registry/lost_row_importer.hpp"
 #include "registry/proposal_queue.hpp"
 #include "registry/row_pusher.hpp"
 #include "registry/takeover_policy.hpp"
@@ -35,6 +36,9 @@ class HostFeed {
   /// True if the instance with the host's latest known assignment is the assigned one and has
   /// polled within the last second, and so has stated the identifiers that it knows.
   bool is_responsive(TerminalHostId host) const;
+  /// True while an instance of `host` can have rows that `recover` or `restore` made the table
+  /// lose.
+  bool may_have_lost_rows(TerminalHostId host) const;
   /// True while a host can have terminals, and so names, that the table lacks.
   bool has_unimported_host() const;
   bool is_cache_damaged(TerminalHostId host) const {
@@ -65,6 +69,8 @@ class HostFeed {
     bool is_overloaded = false;
     bool is_cache_damaged = false;
     bool is_registering_range = false;
+    bool has_complete_page = false;  ///< The last one that was sent.
+    bool may_have_lost_rows = false;
   };
 
   template <typename Key>
@@ -82,6 +88,9 @@ class HostFeed {
   Importer& importer_;
   RowPusher pusher_{environment_};
   FeedThrottle throttle_;
+  LostRowImporter lost_rows_{environment_, proposals_};
+  /// The table has no entry of this term yet.
+  Term previous_term_ = environment_.table.get_cursor().term();
   Time start_time_ = environment_.get_time();
   std::map<NodeAddress, Host> hosts_;  ///< By instance.
   std::map<TerminalHostId, Assignment> started_assignments_;

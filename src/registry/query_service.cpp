@@ -208,6 +208,8 @@ QueryService::OperationOrError QueryService::prepare_change(const wire::Terminal
                       fmt::format("the registry has not imported the terminal host of user {} yet, "
                                   "which needs that host and a leader in every region",
                                   change.user()));
+  } else if (may_import_row(to_id<UserId>(change.user()))) {
+    return make_error(HostAnswer::UNAVAILABLE, "the registry still imports the rows that it lost");
   } else if (!try_take_tokens(operation)) {
     return make_error(HostAnswer::THROTTLED,
                       fmt::format("the terminal host of user {} is at its limit of moves and "
@@ -261,6 +263,11 @@ std::variant<std::uint32_t, HostAnswer> QueryService::choose_range(
                     "no terminal host with a free identifier answers the registry and is imported");
 }
 
+bool QueryService::may_import_row(UserId user) const {
+  return !environment_.table.get_rows().contains(user) &&
+         feed_.may_have_lost_rows(environment_.network.get_terminal_host(user));
+}
+
 bool QueryService::is_enrolled(const wire::IdentifierRange& range) {
   const auto row = environment_.find_row(to_id<UserId>(range.first_user()));
   if (row) return row->has_enrolment();
@@ -274,8 +281,10 @@ std::variant<std::uint32_t, HostAnswer> QueryService::choose_unused_range() {
   for (const auto& [first_user, range] : environment_.table.get_ranges() | std::views::reverse) {
     if (first_user < network.user_count) break;
     ++range_count;
-    if (range.next_user() == first_user && pending_creation_counts_[first_user] == 0)
+    if (range.next_user() > first_user || pending_creation_counts_[first_user] > 0) continue;
+    if (!feed_.may_have_lost_rows(network.get_terminal_host(to_id<UserId>(first_user))))
       return first_user;
+    return make_error(HostAnswer::UNAVAILABLE, "the registry still imports the rows that it lost");
   }
   if (range_count < network.customer_host_count)
     return make_error(HostAnswer::UNAVAILABLE, "the registry has not imported all customer hosts");
@@ -350,12 +359,13 @@ HostAnswer QueryService::read_rows(const wire::HostQuery& query) const {
     const auto range =
         table.get_ranges().lower_bound(environment_.network.get_first_user(host_index));
     return range != table.get_ranges().end() &&
-           range->first < environment_.network.get_first_user(host_index + 1);
+           range->first < environment_.network.get_first_user(host_index + 1) &&
+           !feed_.may_have_lost_rows(to_id<TerminalHostId>(host_index));
   };
   const auto user = to_id<UserId>(query.user());
   const bool is_known =
       query.has_find_name()  ? std::ranges::all_of(query.find_name().hosts(), has_ranges)
-      : query.has_get_user() ? table.find_range(query.user()) != nullptr
+      : query.has_get_user() ? table.find_range(query.user()) && !may_import_row(user)
                              : has_ranges(to_index(environment_.network.get_terminal_host(user)));
   if (!is_known) return make_error(HostAnswer::UNAVAILABLE, "the registry lacks these users");
   HostAnswer answer;

@@ -43,6 +43,7 @@ wire::LegacyTerminal make_legacy_terminal(const wire::ExternalTerminal& stored_s
 }  // namespace
 
 void CustomerCache::store_row(const wire::Customer& row) {
+  row_count_ += !rows_.contains(to_id<UserId>(row.user()));
   rows_.store_row(row);
   if (row.revision() > 0) legacy_terminals_.erase(row.user());
   last_users_.erase(row.user() - 1);

@@ -15,6 +15,8 @@ class CustomerCache {
   const customer::CustomerRows& get_rows() const { return rows_; }
   const wire::FeedCursor& get_cursor() const { return cursor_; }
   void set_cursor(const wire::FeedCursor& cursor) { cursor_ = cursor; }
+  /// Includes the rows of deleted terminals.
+  std::size_t get_row_count() const { return row_count_; }
   void store_row(const wire::Customer& row);
   /// Returns the user after the highest one in [first_user, end_user) that has a row.
   std::uint32_t get_next_user(std::uint32_t first_user, std::uint32_t end_user) const;
@@ -29,6 +31,7 @@ class CustomerCache {
   void convert_old_rows(const wire::TerminalLogRecord& log);
 
   customer::CustomerRows rows_;
+  std::size_t row_count_ = 0;
   wire::FeedCursor cursor_;
   std::map<std::uint32_t, wire::LegacyTerminal> legacy_terminals_;
   /// The users that have a row while their successor has none.

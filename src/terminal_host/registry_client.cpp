@@ -11,6 +11,7 @@ constexpr int max_request_call_count = 8;
 /// A terminal repeats a request that is dropped here.
 constexpr std::size_t max_unsent_request_count = 100'000;
 constexpr std::size_t max_waiting_push_count = 64;
+constexpr std::size_t max_lost_row_bytes_per_poll = 128 << 10;
 /// A host does not poll while it applies a page. It drops the rest after this long, and asks for
 /// pages that take half as long.
 constexpr Duration max_page_duration = 300ms;
@@ -43,6 +44,12 @@ void RegistryClient::start_poll() {
     range.set_first_user(first_user);
     range.set_end_user(first_user + user_count);
     range.set_next_user(cache_.get_next_user(first_user, range.end_user()));
+  }
+  poll.set_has_lost_rows(!unlisted_users_.empty());
+  std::size_t byte_count = 0;
+  for (const UserId user : unlisted_users_) {
+    if (is_rereading_feed_ || byte_count >= max_lost_row_bytes_per_poll) break;
+    byte_count += poll.add_lost_rows()->assign(cache_.get_rows().get_encoded_row(user)).size();
   }
   is_polling_ = true;
   registry_.start_call(
@@ -97,15 +104,36 @@ void RegistryClient::continue_page() {
   const wire::FeedPage page = std::move(pending.page);
   const Time poll_time = pending.poll_time;
   pending_page_.reset();
-  // The next poll acknowledges revisions whose rows can be on later pages.
-  if (!page.is_complete()) lease_end_ = std::min(lease_end_, endpoint_.get_time());
   advance_cursor(page.cursor());
+  if (page.is_complete()) find_lost_rows(page);
+  // The next poll acknowledges revisions whose rows can be on later pages.
+  const bool is_current = page.is_complete() && unlisted_users_.empty();
+  if (!is_current) lease_end_ = std::min(lease_end_, endpoint_.get_time());
   apply_pushes();
   has_caught_up_ |= page.is_complete();
   // A previous process can have acknowledged changes of a later leader than this one.
   const bool may_be_deposed = poll_time < start_time_ + customer::max_confirmation_age;
-  if (page.grants_read_lease() && !may_be_deposed)
+  if (is_current && page.grants_read_lease() && !may_be_deposed)
     lease_end_ = poll_time + customer::read_lease_duration;
+}
+
+void RegistryClient::find_lost_rows(const wire::FeedPage& page) {
+  is_rereading_feed_ = false;
+  // Pushes can have added rows after the page.
+  if (!unlisted_users_.empty() || !page.has_total_row_count() ||
+      cache_.get_cursor().revision() != page.cursor().revision() ||
+      cache_.get_row_count() <= page.total_row_count()) {
+    return;
+  }
+  const customer::CustomerRows& rows = cache_.get_rows();
+  for (std::optional<UserId> user = rows.find_next_user(0, UINT32_MAX); user;
+       user = rows.find_next_user(to_index(*user) + 1, UINT32_MAX)) {
+    unlisted_users_.insert(unlisted_users_.end(), *user);
+  }
+  wire::FeedCursor start = page.cursor();
+  start.clear_revision();
+  cache_.set_cursor(start);
+  is_rereading_feed_ = true;
 }
 
 std::uint64_t RegistryClient::get_passed_revision(const wire::FeedCursor& cursor) const {
@@ -128,6 +156,7 @@ void RegistryClient::apply_rows(RowIterator begin, RowIterator end,
     wire::Customer row;
     if (row.ParseFromString(*begin) && row.has_position() && is_own_user(row.user()) &&
         row.revision() > passed_revision) {
+      unlisted_users_.erase(to_id<UserId>(row.user()));
       row_handler_(std::move(row));
     }
   }

@@ -61,6 +61,8 @@ class RegistryClient {
   void apply_rows(RowIterator begin, RowIterator end, const wire::FeedCursor& cursor);
   std::uint64_t get_passed_revision(const wire::FeedCursor& cursor) const;
   void advance_cursor(const wire::FeedCursor& cursor);
+  /// Call after a complete page. Reads the feed again if the cache has more rows than the registry.
+  void find_lost_rows(const wire::FeedPage& page);
   void apply_pushes();
   void flush_requests();
 
@@ -75,6 +77,9 @@ class RegistryClient {
   /// The pushes that have overtaken earlier rows, by `previous_revision`.
   std::multimap<std::uint64_t, std::pair<rpc::Ticket, wire::FeedPush>> pushes_;
   std::optional<PendingPage> pending_page_;
+  /// The rows that the feed has not had since the cache was found to have too many.
+  std::set<UserId> unlisted_users_;
+  bool is_rereading_feed_ = false;  ///< Afterwards, `unlisted_users_` are lost.
   int max_row_count_ = customer::max_page_row_count;
   Time start_time_ = endpoint_.get_time();
   Time lease_end_ = start_time_;

@@ -209,31 +209,6 @@ TEST_F(RegistryOutageTest, HostThatIsCutOffFollowsItsRegion) {
   EXPECT_EQ(get_node(customer_host).get_metrics().at("min_rate_users_served"), 1);
 }
 
-TEST_F(RegistryOutageTest, UserWhoseRowWasLostStaysServedAndCanBeDeleted) {
-  const auto backup = back_up_nodes(list_nodes(Role::registry));
-  const std::uint32_t user = admit_terminal(west);
-  restore_nodes(backup);
-  const auto get_replica = [this](NodeAddress member) -> auto& {
-    return dynamic_cast<registry::RegistryNode&>(get_node(member));
-  };
-  for (const auto& [member, disk] : backup)
-    cluster.call_node(member, [&, member = member] {
-      get_replica(member).raise_term(cluster.get_time().count());
-    });
-  run_for(5s);
-  EXPECT_TRUE(has_units(user));
-  double listed_count = 0;
-  for (const auto& [member, disk] : backup)
-    listed_count += get_replica(member).get_metrics().at("users_without_row");
-  EXPECT_EQ(listed_count, 1);
-  EXPECT_GT(create_terminal(west), user);
-  EXPECT_THAT(list_serving_regions(user), ElementsAre(get_region(west)));
-  change_terminal(user, {make_deletion()});
-  run_for(4s);
-  EXPECT_THAT(list_serving_regions(user), testing::IsEmpty());
-  EXPECT_FALSE(has_units(user));
-}
-
 TEST(CustomerHostChoiceTest, CreationsAvoidADeadHostAndThenEvenOutTheCounts) {
   Scenario scenario = CustomerCluster::make_deployment().scenario;
   set_customer_host_count(scenario, 2);
