@@ -21,7 +21,6 @@ Measured with the example, built from the package, on the loopback interface: a 
 
 - A map stream belongs to a host, so an enrolment needs a whole customer host, and adding one needs a full stop.
 - The extra hop spends the maps' lead of 30 ms. A distant program would need nodes to advance its maps alone; they can only advance all.
-- Each of a user's `max_links` floors can carry its whole minimum, and its best-effort shares and first units are not counted.
 
 ## Floors across nodes
 
@@ -35,7 +34,9 @@ An access node tests a claim against the token alone, so a program could hold it
 
 `FloorLimiter` counts the claims of the last 0.4 s and the confirmed floors in the copy's maps, without failed nodes. A claim beyond twice `max_links` releases another floor: one that the program has released, then one that no map shows, then the oldest.
 While the maps show over `max_links`, the user spends a budget of 2 s, which returns at a quarter of that speed. Without budget, the limit is `max_links`. A release has the highest time that the relay has sent to its node, so the node neither ignores it nor the program's next request.
-`skylease_terminal_host_outside_floor_releases_total` counts them. `OutsideRelayTest` has a greedy program and an honest one.
+Shares and first units count as links too, and the floors' rates have the same budget: their sum may be twice the minimum, and without budget the smallest floor shrinks until it is the minimum.
+A further claim is then cut to what the durable floors lack, unless a plan has proposed it. So a needed handover never waits for the budget.
+`skylease_terminal_host_outside_floor_releases_total` counts the releases and reductions. `OutsideRelayTest` has a greedy program and an honest one.
 
 ## The resulting design
 
@@ -51,10 +52,12 @@ The program follows a [takeover](../docs/machines.md#takeover) by itself. `skyle
 | Users | Removes the rows of users that have no admission on this host, and all requests |
 | Ranks | Puts in its copy's token, entry epoch and weight |
 | Position | Puts in that of the API, and removes claims at nodes that are out of view |
-| Link limit | [Releases](#floors-across-nodes) floors beyond `max_links` |
+| Link limit and minimum | [Releases or reduces](#floors-across-nodes) what exceeds them |
+| Channel | Limits the loss to its copy's, and the CQI of a claim to two steps below its copy's |
+| Demand | Limits it, and the cap of a claim, to the maximum rate |
 | Rate | Passes 5,000 datagrams per second, after a burst of 2,000 |
 
-The program's demand and loss are taken as stated; records count a demand that it sets itself as downlink, and ignore it while the API sets `uplink_demand_bps`.
+Records count a demand that the program sets itself as downlink, and ignore it while the API sets `uplink_demand_bps`.
 
 A [datagram](../src/terminal_transport/outside_channel.cpp) is encrypted with XChaCha20-Poly1305. Both ends draw an identifier at their start and count their datagrams, so none can be replayed, and an overtaken one is lost.
-The relay sends only to the enrolled address. The registry's log, the hosts' logs and backups hold the key.
+The relay sends only to the enrolled address. The cluster stores only the program's [public key](bugs/outside-host-key-in-backup.md).

@@ -107,7 +107,8 @@ The leader continuously reads the ledgers, at 10 pages of 1,000 customers per se
 | A ledger has an older generation, or no ledger has the customer | The leader sends the request again. A full area can refuse it |
 | Two regions serve it | The other one is released once the row's region has confirmed. While a higher minimum waits for a signal, so does this |
 | A ledger or a terminal has used a later generation | The row takes a still later one, and its terms apply again |
-| A ledger serves a user without a row | It stays served, `status` lists it, and a deletion ends it. Its identifier is not issued again |
+| A terminal host has a row that the registry lacks | The registry [imports](lost-rows.md) it |
+| A ledger serves a user of which no host has a row | It stays in the ledger, `status` lists it, and a deletion ends it. Its identifier is not issued again |
 
 `recover` and `restore` raise the term to the microseconds since time 0, and revisions and generations follow it. New identifiers go only to terminal hosts that have just stated
 the highest one that they know. A host whose cursor is from a discarded history reads all of its rows again.

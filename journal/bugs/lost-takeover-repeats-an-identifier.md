@@ -8,6 +8,6 @@ The missing invariant is that only the instance with the latest known assignment
 
 **Fix.** A host gets no creation while an instance reports a later assignment than the table has. The registry already commits that assignment again within one review.
 
-**What remains**, from reading the code. An instance that lacks a row and does not know of the takeover can still poll first, and an enrolment does not wait for a poll.
+Creations and enrolments now also [wait for the other instances](../lost-rows.md).
 
 **Test.** `LostAssignmentTest.SupersededInstanceGetsNoCreation`.

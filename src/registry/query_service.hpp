@@ -39,9 +39,9 @@ class QueryService {
       const wire::TerminalCreation& creation);
   /// The same for an enrolment, which needs a customer host without any row.
   std::variant<std::uint32_t, wire::HostAnswer> choose_unused_range();
-  /// Includes an enrolment that is not committed yet.
   /// True while the table lacks `user`, and its host can have the lost row.
   bool may_import_row(UserId user) const;
+  /// Includes an enrolment that is not committed yet.
   bool is_enrolled(const wire::IdentifierRange& range);
   /// Returns false if the change would start a 2 s or 5 s deadline that its host cannot meet.
   bool try_take_tokens(const wire::ChangeOperation& operation);

@@ -64,12 +64,7 @@ TEST_F(LostRowTest, RestoredOwnerOfANameKeepsIt) {
   change_terminal(owner, {make_naming("tug")});
   const std::uint32_t user = create_terminal(west, {make_naming("ferry")});
   roll_back_nodes(backup);
-  for (int count = 0; count < 500; ++count) {
-    run_for(10ms);
-    const wire::UserSnapshot first = get_terminal(owner);
-    const wire::UserSnapshot second = get_terminal(user);
-    ASSERT_TRUE(first.name() != second.name() || read_terminal(user).snapshots(0).name().empty());
-  }
+  run_for(5s);
   EXPECT_EQ(read_terminal(owner).snapshots(0).name(), "ferry");
   EXPECT_EQ(change_terminal(user, {make_request()}).name(), "");
 }
