@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "core/hash_tables.hpp"
+#include "radio/large_floor.hpp"
 
 namespace skylease::access_node {
 namespace {
@@ -263,6 +264,7 @@ std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& pla
   });
 
   boost::container::small_vector<std::optional<FloorRoom>, default_beam_count> rooms(beams_.size());
+  BeamMask awaited_beams = 0;
   std::int64_t available_bps = limiter && !requests.empty() ? limiter->compute_available_bps() : 0;
   for (const Entry& entry : requests) {
     const BeamIndex beam = entry.requested.beam;
@@ -270,7 +272,14 @@ std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& pla
     if (!room) room = placement.compute_floor_room(beam);
     const int added_units = placement.count_added_units(entry.rank.user, entry.requested);
     const bool may_preempt = room->is_reassignable && epoch >= entry.preemption_epoch;
-    if (added_units > std::max(room->available_units, 0) && !may_preempt) continue;
+    const bool is_claim = entry.rank.kind >= FloorKind::confirmed;
+    if (added_units > std::max(room->available_units, 0) && !may_preempt) {
+      // A stream of small planned floors would otherwise take the units that leave their
+      // quarantine.
+      if (is_claim && added_units > large_floor_units) awaited_beams |= to_beam_mask(beam);
+      continue;
+    }
+    if (!is_claim && added_units > 0 && (awaited_beams & to_beam_mask(beam)) != 0) continue;
     const bool has_units =
         placement.get_unit_count(entry.rank.user, beam) >= entry.requested.unit_count;
     if (rates_ && !entry.is_guaranteed &&

@@ -62,7 +62,8 @@ class Allocator {
     if (user_.get_offered_rate_bps() > 0) {
       score_candidates(policy);
       if (user_.has_minimum()) {
-        result_.minimum_met = place_minimum() || (tentative_ ? place_split() : keep_floors());
+        result_.minimum_met = place_minimum() || place_minimum_in_reserved_room() ||
+                              (tentative_ ? place_split() : keep_floors());
       }
       if (!user_.has_minimum()) place_best_effort();
       result_.robust &= result_.minimum_met && !result_.links.empty();
@@ -266,6 +267,15 @@ class Allocator {
     add_traffic_link(*best, cqi, get_units(user_.terms.min_rate_bps, cqi, best->bandwidth),
                      get_units(user_.get_offered_rate_bps(), cqi, best->bandwidth));
     return true;
+  }
+
+  /// A reservation for a larger floor must not cost this minimum its own.
+  bool place_minimum_in_reserved_room() {
+    if (std::ranges::none_of(candidates_, &Candidate::reserved_units)) return false;
+    for (Candidate& candidate : candidates_)
+      candidate.free_floor_units += std::exchange(candidate.reserved_units, 0);
+    result_.robust = false;
+    return place_minimum();
   }
 
   bool place_split() {

@@ -288,6 +288,11 @@ CellRole CandidateFinder::Search::get_cell_role(AccessNodeId node, const Vec3& p
   candidate.load = &beam;
   candidate.share_units = beam.water.get_newcomer_share();
   candidate.free_floor_units = beam.get_free_floor_units();
+  if (beam.reservation.unit_count > 0) [[unlikely]] {
+    candidate.reserved_units =
+        std::clamp(candidate.free_floor_units, 0, beam.reservation.get_units(user_));
+    candidate.free_floor_units -= candidate.reserved_units;
+  }
   candidate.idle_units = beam.water.get_idle_units();
   candidate.free_copy_units = candidate.idle_units - beam.copy_units;
   candidate.free_copy_share_units =

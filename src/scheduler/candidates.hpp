@@ -31,6 +31,7 @@ struct Candidate {
   Cqi margin_cqi = 0;  ///< The modulation that survives a fade of `fade_margin_db`.
   bool responsive = false;
   bool avoided = false;
+  bool lacks_uplink = false;  ///< No modulation carries the user's uplink minimum.
   CellRole cell_role = CellRole::none;
   Bandwidth bandwidth;
   float snr_db = 0;
@@ -41,6 +42,7 @@ struct Candidate {
   int idle_units = 0;
   int free_copy_units = 0;
   int free_copy_share_units = 0;  ///< Of `Tunables::copy_share`.
+  int reserved_units = 0;         ///< Free, but omitted from `free_floor_units` for larger floors.
   int node_minimum_count = 0;     ///< The region's minimums on all beams of the access node.
   /// For how long the beam and `cqi` are known to hold.
   int valid_epochs = 0;

@@ -36,6 +36,17 @@ struct SplitLease {
   float max_units = 0;    ///< The rest of its demand.
 };
 
+/// Units of a beam that large minimums need next or after a failure. See room_reservations.hpp.
+struct RoomReservation {
+  /// Returns the units that the floors of `user` should leave free.
+  int get_units(const UserState& user) const {
+    return user.has_minimum() && user.get_part_rate_bps() < part_rate_bps ? unit_count : 0;
+  }
+
+  int unit_count = 0;
+  std::uint32_t part_rate_bps = 0;  ///< The highest `get_part_rate_bps` of those minimums.
+};
+
 struct BeamLoad {
   /// Returns the units that no floor of any region holds. Negative if floors exceed the beam.
   int get_free_floor_units() const {
@@ -48,6 +59,7 @@ struct BeamLoad {
   ForeignLoad foreign;
   int copy_units = 0;  ///< What the shared protection copies would take of the idle units.
   std::uint16_t planned_level_units = 0;  ///< As last sent. 0: not sent yet.
+  RoomReservation reservation;
   WaterLevel water;
   std::vector<SplitLease> splits;  ///< These leases also count in `water`.
   boost::container::flat_map<AccessNodeId, int> headroom_by_protected_node;
@@ -84,6 +96,11 @@ class NodeLoad {
   }
   /// Beams that `loads` does not name have no foreign load.
   void set_foreign_loads(std::span<const ForeignLoad> loads);
+
+  /// Has no effect on a disconnected node.
+  void set_reservation(BeamIndex beam, const RoomReservation& reservation) {
+    if (beam < beams_.size()) beams_[beam].reservation = reservation;
+  }
 
   const BeamLoad& get_beam(BeamIndex beam) const { return beams_[beam]; }
   /// Returns the units that `lease`, which has `protection`, needs beside those of its floor.

@@ -14,6 +14,7 @@
 #include "scheduler/fast_path.hpp"
 #include "scheduler/joint_allocator.hpp"
 #include "scheduler/review_schedule.hpp"
+#include "scheduler/room_reservations.hpp"
 #include "scheduler/user_queue.hpp"
 
 namespace skylease::scheduler {
@@ -145,9 +146,12 @@ class Planner {
   void queue_expiring_reviews(std::size_t max_review_count);
   /// Queues the users whose backup floors are on a cell among `candidates`, which had no room.
   void queue_backup_cell_users(std::span<const Candidate> candidates);
-  /// These two are in planner_repacking.cpp. `user` has found no room on `candidates`.
+  /// These are in planner_repacking.cpp. `user` has found no room on `candidates`.
   void record_full_beams(const UserState& user, std::span<const Candidate> candidates);
   void queue_blocking_minimums();
+  void update_room_reservations();
+  /// Returns the units that smaller floors must yet leave on each beam with a reservation.
+  std::map<BeamKey, int> compute_missing_units();
   void store_report(UserIndex index, const TerminalReport& report, std::uint64_t version,
                     AccessNodeId uplink_node);
   void avoid_node(UserState& user, AccessNodeId node) const;
@@ -218,7 +222,10 @@ class Planner {
   /// The users whose last allocation had `uses_backup_cell`.
   std::set<UserIndex> backup_cell_users_;
   /// The beams on which a minimum has found no room since the last repacking.
-  std::set<std::pair<AccessNodeId, BeamIndex>> full_beams_;
+  std::set<BeamKey> full_beams_;
+  /// The users for which `is_large_minimum` held in their last allocation.
+  std::set<UserIndex> large_minimums_;
+  std::map<BeamKey, RoomReservation> room_reservations_;
   Epoch next_repacking_epoch_ = std::numeric_limits<Epoch>::min();
   std::map<UserId, std::pair<AccessNodeId, BeamIndex>> preferred_beams_;
   TokenBucket prompt_reservation_tokens_{tunables_.load_limits.prompt_reservations};

@@ -122,6 +122,7 @@ void Planner::remove_user(UserId id) {
   user = {};
   preferred_beams_.erase(id);
   backup_cell_users_.erase(*found);
+  large_minimums_.erase(*found);
   reviews_.cancel_review(*found);
   link_expiries_.cancel_review(*found);
   free_indexes_.push_back(*found);

@@ -192,7 +192,12 @@ int Planner::plan_with_allocator(UserIndex index) {
     backup_cell_users_.erase(index);
   }
   if (!allocation.minimum_met) queue_backup_cell_users(candidates);
-  if (allocation.lacks_room) record_full_beams(user, candidates);
+  if (is_large_minimum(user, candidates)) {
+    large_minimums_.insert(index);
+  } else {
+    large_minimums_.erase(index);
+    if (allocation.lacks_room) record_full_beams(user, candidates);
+  }
   mark_unconfirmed_links(user, allocation.links);
   const bool in_handover = keep_links_until_confirmed(user, candidates, allocation.links);
   replace_links(user, allocation.links);

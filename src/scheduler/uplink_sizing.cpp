@@ -14,7 +14,8 @@ void size_for_uplink(const Network& network, const UserState& user, double fade_
   };
   const Cqi cqi = size_floor(candidate.cqi, 0);
   if (cqi == 0) {
-    candidate.free_floor_units = candidate.free_copy_units = 0;
+    candidate.free_floor_units = candidate.free_copy_units = candidate.reserved_units = 0;
+    candidate.lacks_uplink = true;
     return;
   }
   candidate.cqi = cqi;

@@ -111,6 +111,8 @@ struct alignas(64) UserState {
     return static_cast<std::uint32_t>(epoch - last_search_epoch);
   }
   bool has_minimum() const { return terms.min_rate_bps > 0; }
+  /// Returns the rate that at least one of the minimum's floors has.
+  std::uint32_t get_part_rate_bps() const { return terms.min_rate_bps / terms.max_links; }
   std::uint32_t get_offered_rate_bps() const { return std::max(demand_bps, terms.min_rate_bps); }
 };
 

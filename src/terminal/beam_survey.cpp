@@ -4,10 +4,11 @@
 #include <bit>
 #include <boost/container_hash/hash.hpp>
 #include <limits>
+#include <utility>
 
 #include "core/random.hpp"
 #include "core/timing.hpp"
-#include "radio/link_budget.hpp"
+#include "radio/large_floor.hpp"
 #include "terminal/assessment.hpp"
 
 namespace skylease::terminal {
@@ -85,6 +86,27 @@ std::size_t BeamSurvey::hash_cells() const {
   return hash;
 }
 
+// A node refuses handovers to a beam with waiters, but only those can make room for a large floor.
+bool BeamSurvey::awaits_other_beams(const BeamOption& beam, const FloorNeed& need) const {
+  const auto needs_large_floor = [&](const BeamOption& option) {
+    return is_large_floor(need.rate_bps / need.max_part_count, option.cqi, option.bandwidth);
+  };
+  if (!std::ranges::all_of(options_, needs_large_floor)) return false;
+  const auto get_free_bps = [](const BeamOption& option) {
+    return std::int64_t{option.own_units + option.free_units} *
+           get_unit_rate_bps(option.cqi, option.bandwidth);
+  };
+  const auto option = std::ranges::find_if(options_, [&](const BeamOption& other) {
+    return other.node == beam.node && other.beam == beam.beam;
+  });
+  const auto has_more_room = [&](const BeamOption& other) {
+    return get_free_bps(other) > get_free_bps(*option);
+  };
+  return option != options_.end() && option->free_units > large_floor_units / 2 &&
+         std::cmp_greater_equal(std::ranges::count_if(options_, has_more_room),
+                                need.max_part_count);
+}
+
 // Silent nodes and the next beams count, so that their first floors need no quarantine.
 void BeamSurvey::note_waiter(const Terminal& terminal, const FloorNeed& need) {
   if (options_.empty()) return;  // No node answers, so nothing shows a shortage.
@@ -98,7 +120,8 @@ void BeamSurvey::note_waiter(const Terminal& terminal, const FloorNeed& need) {
   const Epoch epoch = get_last_mapped_epoch(clock_.get_time()) + claim_lead_epochs;
   for (const BeamOption& option : beams_) {
     if (get_required_units(need.rate_bps, option.cqi, option.bandwidth) >
-        need.max_part_count * units_per_beam)
+            need.max_part_count * units_per_beam ||
+        awaits_other_beams(option, need))
       continue;
     rooms_.note_waiter(option.node, option.beam);
     for (BeamMask mask =

@@ -57,6 +57,8 @@ class BeamSurvey {
                     std::size_t min_beam_count);
   void select_node(const Terminal& terminal, AccessNodeId node);
   void add_beams(const Terminal& terminal, AccessNodeId node);
+  /// True if `need` is large, and would not take the free units of `beam` before those of others.
+  bool awaits_other_beams(const BeamOption& beam, const FloorNeed& need) const;
 
   const Network& network_;
   const HostClock& clock_;

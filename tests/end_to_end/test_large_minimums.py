@@ -25,6 +25,31 @@ demand_kbps = 52000
 area = {{ lat_deg = 0, lon_deg = {-170 + 50.7 * index}, radius_km = 1 }}
 arrival_s = [0, 3]
 """ for index in range(7))
+# The town's floors spread over all beams. The satellite with the most trunks fails.
+FULL_TOWN = """
+shells = [{{ satellites = 1200, planes = 40, phasing = 1 }}]
+gateways = [{{ lat_deg = 38, lon_deg = -9 }}, {{ lat_deg = 48, lon_deg = 2 }}]
+faults = [{{ at_s = 20, action = "kill", target = "busiest:trunks", duration_s = 6 }}]
+run = {{ duration_s = 40 }}
+
+[[populations]]
+name = "town"
+count = 2500
+min_rate_kbps = 1000
+demand_kbps = 1000
+area = {{ lat_deg = 41, lon_deg = -4, radius_km = 1 }}
+arrival_s = [0, 2]
+
+[[populations]]
+name = "trunks"
+count = 4
+min_rate_kbps = {min_rate_kbps}
+demand_kbps = {min_rate_kbps}
+max_links = {max_links}
+require_protection = true
+area = {{ lat_deg = 41, lon_deg = -4, radius_km = 1 }}
+arrival_s = [3, 5]
+"""
 
 
 @pytest.fixture
@@ -49,4 +74,12 @@ def simulate_scenario(run_skylease, tmp_path):
 def test_split_minimum_uses_the_remainders_of_feeder_links(simulate_scenario, seed):
     admitted_count, max_lost_s = simulate_scenario(FULL_FEEDERS, seed)
     assert admitted_count == 42
+    assert max_lost_s < 1
+
+
+@pytest.mark.parametrize("min_rate_kbps, max_links", [(250_000, 1), (400_000, 2)])
+def test_small_floors_make_room_for_large_ones(simulate_scenario, min_rate_kbps, max_links):
+    text = FULL_TOWN.format(min_rate_kbps=min_rate_kbps, max_links=max_links)
+    admitted_count, max_lost_s = simulate_scenario(text, seed=1)
+    assert admitted_count >= 2503
     assert max_lost_s < 1
