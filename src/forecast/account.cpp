@@ -35,23 +35,24 @@ double TileAccount::get_required(const SatelliteLoad& load) const {
   return std::max(load.minimum, outlook.surviving_fraction * (load.minimum + copies + backup));
 }
 
-double TileAccount::get_restricted_load(SnrBin min_bin) const {
+double TileAccount::get_restricted_load(const PlacementLimit& placement) const {
   if (quota.restricted.get_highest_min_bin(demand) == 0) return 0;
   // Cells take load off satellites, and dedicated copies add to it.
   const double scale = get_required() / demand.get_profiles().minimum[reference_bin];
   double load = 0;
-  for (const auto& [bin, minimums] : demand.get_signal_classes()) {
-    if (bin < min_bin || bin <= *quota.restricted.lowest_link_bin) continue;
+  for (const auto& [limit, minimums] : demand.get_signal_classes()) {
+    if (limit < placement || !quota.restricted.is_restricted(limit)) continue;
     load += scale * minimums.cell_reference_units +
             std::max(scale, 1.0) * (minimums.reference_units - minimums.cell_reference_units);
   }
   return load;
 }
 
-const Restriction* TileAccount::find_exceeded_restriction(SnrBin min_bin) const {
+const Restriction* TileAccount::find_exceeded_restriction(const PlacementLimit& placement) const {
+  if (!quota.restricted.is_restricted(placement)) return nullptr;
   for (const Restriction& restriction : quota.restricted.restrictions) {
-    if (restriction.min_bin <= min_bin &&
-        get_restricted_load(restriction.min_bin) > restriction.limit)
+    if (restriction.placement <= placement &&
+        get_restricted_load(restriction.placement) > restriction.limit)
       return &restriction;
   }
   return nullptr;

@@ -74,10 +74,10 @@ struct TileAccount {
   /// Returns the reference units that `load` needs under the constraint.
   double get_required(const SatelliteLoad& load) const;
   double get_required() const { return get_required(demand.get_satellite_load()); }
-  /// Returns the part of that for the restricted minimums that can use no link below `min_bin`.
-  double get_restricted_load(SnrBin min_bin = 0) const;
-  /// Returns a restriction of minimums with `min_bin` whose load exceeds its limit, or null.
-  const Restriction* find_exceeded_restriction(SnrBin min_bin) const;
+  /// Returns the part of that for the restricted minimums from `placement` on.
+  double get_restricted_load(const PlacementLimit& placement = {}) const;
+  /// Returns a restriction of minimums with `placement` whose load exceeds its limit, or null.
+  const Restriction* find_exceeded_restriction(const PlacementLimit& placement) const;
   bool is_surveyed() const { return quota.survey_epoch != Quota{}.survey_epoch; }
   bool is_heavy() const {
     return get_required() >= heavy_load_fraction * outlook.surviving_capacity;

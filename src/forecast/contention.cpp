@@ -98,9 +98,9 @@ class WeightSums {
     double capacity = std::numeric_limits<float>::max();
     const double total_load = account.get_restricted_load();
     for (const Restriction& restriction : account.quota.restricted.restrictions) {
-      const double load = account.get_restricted_load(restriction.min_bin);
+      const double load = account.get_restricted_load(restriction.placement);
       if (load <= 0) continue;
-      const TileLinks usable_links = filter_.select_links(links, restriction.min_bin);
+      const TileLinks usable_links = filter_.select_links(links, restriction.placement.min_bin);
       if (!survives_failures(usable_links, links)) return 0;
       capacity = std::min(
           capacity, get_capacity(usable_links, restriction.efficiency, weight) * total_load / load);

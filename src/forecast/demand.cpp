@@ -57,18 +57,12 @@ void TileDemand::update_signal_class(const UserCost& cost, bool has_cell, int si
                      {sign * cost.backhaul_kbps, sign * cost.feeder_kbps}};
   for (int bin = 0; bin < snr_bin_count; ++bin) {
     change.units[bin] =
-        sign * cost.satellite_units[std::min(std::max<int>(bin, cost.min_bin), snr_bin_count - 1)];
+        sign *
+        cost.satellite_units[std::min(std::max<int>(bin, cost.limit.min_bin), snr_bin_count - 1)];
   }
-  SignalClass& signal_class = signal_classes_[cost.min_bin];
+  SignalClass& signal_class = signal_classes_[cost.limit];
   signal_class.add_class(change);
-  if (signal_class.count == 0) signal_classes_.erase(cost.min_bin);
-}
-
-int TileDemand::count_minimums(SnrBin min_bin) const {
-  int count = 0;
-  for (auto entry = signal_classes_.lower_bound(min_bin); entry != signal_classes_.end(); ++entry)
-    count += entry->second.count;
-  return count;
+  if (signal_class.count == 0) signal_classes_.erase(cost.limit);
 }
 
 bool TileDemand::update_user(const ServiceTerms& terms, const UserCost& cost, CellBudget* cell,
@@ -77,7 +71,7 @@ bool TileDemand::update_user(const ServiceTerms& terms, const UserCost& cost, Ce
   add_scaled(profiles_.select_class(terms), cost.satellite_units, sign);
   own_kbps_.select_class(terms) += sign * cost.backhaul_kbps;
   feeder_remainder_kbps_ += sign * (cost.feeder_kbps - cost.backhaul_kbps);
-  if (cost.min_bin > 0) update_signal_class(cost, cell != nullptr, sign);
+  if (cost.limit != PlacementLimit{}) update_signal_class(cost, cell != nullptr, sign);
   if (has_dedicated_copy(terms)) dedicated_units_ += reference_units;
   if (cell == nullptr) {
     return false;

@@ -19,7 +19,7 @@ struct SatelliteLoad {
   double cell_backup = 0;  ///< The most minimums that the loss of one cell moves to satellites.
 };
 
-/// The minimums of a tile that have the same `UserCost::min_bin`.
+/// The minimums of a tile that have the same `PlacementLimit`.
 struct SignalClass {
   void add_class(const SignalClass& other);
 
@@ -51,15 +51,10 @@ class TileDemand {
     return {own_kbps_.minimum + foreign_kbps_.minimum,
             own_kbps_.best_effort + foreign_kbps_.best_effort};
   }
-  /// The same for the minimums, with the unusable remainders of feeder links.
-  BackhaulRates get_minimum_rates() const {
-    const double rate_kbps = get_backhaul_kbps().minimum;
-    return {rate_kbps, rate_kbps + feeder_remainder_kbps_};
-  }
-  /// By `UserCost::min_bin`, without the minimums for which that is 0.
+  /// Returns the remainders of feeder links that the minimums leave among themselves.
+  double get_feeder_remainder_kbps() const { return feeder_remainder_kbps_; }
+  /// By `PlacementLimit`, without the minimums that have none.
   const auto& get_signal_classes() const { return signal_classes_; }
-  /// Returns the minimums that can use no link below `min_bin`, which is positive.
-  int count_minimums(SnrBin min_bin) const;
   /// Returns the reference units of clear-sky load that `links` carry, over those of the region's
   /// own users.
   PerClass<double> compute_capacity_ratios(const SnrHistogram& links) const;
@@ -81,7 +76,7 @@ class TileDemand {
   PerClass<double> own_kbps_;
   PerClass<double> foreign_kbps_;
   double feeder_remainder_kbps_ = 0;
-  boost::container::flat_map<SnrBin, SignalClass> signal_classes_;
+  boost::container::flat_map<PlacementLimit, SignalClass> signal_classes_;
   std::vector<CellShare> cell_shares_;
 };
 

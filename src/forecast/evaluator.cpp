@@ -66,7 +66,7 @@ bool Evaluator::update_demand(TileAccount& account, const AdmissionLoad& located
   CellBudget* const cell =
       load.cell && !load.is_moving ? &cell_budgets_.get_budget(*load.cell) : nullptr;
   UserCost cost = unit_costs_.get_user_cost(load);
-  if (region_) cost.min_bin = 0;  // Only the forecast of the whole network tests restrictions.
+  if (region_) cost.limit = {};  // Only the forecast of the whole network tests restrictions.
   gateway_pool_.update_user(load.terms, cost, sign);
   return account.demand.update_user(load.terms, cost, cell, sign);
 }
@@ -171,7 +171,7 @@ std::optional<Bottleneck> Evaluator::test_other_limits(const TileAccount& accoun
              kind != BottleneckKind::none) {
     return Bottleneck{kind, outlook.tightest.epoch};
   } else if (const Restriction* restriction =
-                 account.find_exceeded_restriction(unit_costs_.get_user_cost(load).min_bin)) {
+                 account.find_exceeded_restriction(unit_costs_.get_user_cost(load).limit)) {
     return restriction->bottleneck;
   }
   return std::nullopt;

@@ -122,8 +122,9 @@ void Packing::store_ledgers(Sample& sample) {
     const RestrictedQuota& quota = account->quota.restricted;
     const Restriction* const restriction = quota.reserved_restriction.get();
     if (quota.reserved <= 0 || restriction == nullptr) continue;
-    reservations.push_back({filters.emplace_back().select_links(links, restriction->min_bin),
-                            &restriction->efficiency, quota.reserved});
+    reservations.push_back(
+        {filters.emplace_back().select_links(links, restriction->placement.min_bin),
+         &restriction->efficiency, quota.reserved});
   }
   sample.restricted_ledger = BeamLedger(Constraint::minimums);
   work_ += reserve_loads(reservations, sample.restricted_ledger);

@@ -23,7 +23,7 @@ void find_capacity(const Survey& survey, Restriction& restriction) {
   restriction.capacity = infinity;
   const auto merge_instant = [&](Epoch epoch, TileLinks links, double derating) {
     if (links.empty()) return;
-    const TileLinks usable_links = filter.select_links(links, restriction.min_bin);
+    const TileLinks usable_links = filter.select_links(links, restriction.placement.min_bin);
     const Efficiency& efficiency = restriction.efficiency;
     const double capacity = survives_failures(usable_links, links)
                                 ? get_empty_capacity(usable_links, efficiency, Constraint::minimums)
@@ -64,13 +64,12 @@ void survey_restrictions(Survey& survey) {
   if (!quota.lowest_link_bin) quota.lowest_link_bin = find_lowest_link_bin(survey);
   if (!account.is_covered || quota.get_highest_min_bin(account.demand) == 0) return;
   SignalClass total;
-  for (const auto& [min_bin, signal_class] :
+  for (const auto& [limit, signal_class] :
        account.demand.get_signal_classes() | std::views::reverse) {
-    if (min_bin <= *quota.lowest_link_bin) break;
+    if (!quota.is_restricted(limit)) continue;
     total.add_class(signal_class);
-    Restriction restriction{min_bin,
-                            make_efficiency(total.units, total.reference_units, total.rates,
-                                            account.quota.efficiency[reference_bin])};
+    Restriction restriction{limit, make_efficiency(total.units, total.reference_units, total.rates,
+                                                   account.quota.efficiency[reference_bin])};
     find_capacity(survey, restriction);
     quota.restrictions.insert(quota.restrictions.begin(), restriction);
     survey.work += survey.regular_links.get_link_count();
@@ -85,7 +84,7 @@ bool update_restriction_limits(const Survey& survey) {
   Restriction& first = quota.restrictions.front();
   LinkFilter filter;
   for (const auto& [sample, links] : survey.instants) {
-    const TileLinks usable_links = filter.select_links(links, first.min_bin);
+    const TileLinks usable_links = filter.select_links(links, first.placement.min_bin);
     if (usable_links.empty()) continue;
     const BeamLedger& ledger = sample->restricted_ledger;
     const double free_capacity = ledger.get_free_capacity(usable_links, first.efficiency);
@@ -96,11 +95,11 @@ bool update_restriction_limits(const Survey& survey) {
     first.bottleneck.epoch = sample->epoch;
   }
   const auto is_contended = [&](const Restriction& restriction) {
-    return restriction.limit - account.get_restricted_load(restriction.min_bin) <
+    return restriction.limit - account.get_restricted_load(restriction.placement) <
            (1 - contended_fraction) * restriction.capacity;
   };
   return std::ranges::any_of(quota.restrictions, is_contended) ||
-         has_few_usable_links(survey, quota.restrictions.back().min_bin);
+         has_few_usable_links(survey, quota.restrictions.back().placement.min_bin);
 }
 
 void grow_restricted_quota(const Survey& survey) {
@@ -118,11 +117,11 @@ void grow_restricted_quota(const Survey& survey) {
     if (load > first.limit) return;
     // A chunk that holds no further minimum would only keep other tiles from using the capacity.
     const double chunk = get_target_quota(load, first.limit) - load;
-    if (chunk * account.demand.count_minimums(first.min_bin) >= load) target += chunk;
+    if (chunk * quota.count_minimums(account.demand, {}) >= load) target += chunk;
   }
   LinkFilter filter;
   for (const auto& [sample, links] : survey.instants) {
-    sample->restricted_ledger.reserve_load(filter.select_links(links, first.min_bin),
+    sample->restricted_ledger.reserve_load(filter.select_links(links, first.placement.min_bin),
                                            first.efficiency, target - quota.reserved);
   }
   for (const auto& [area, links] : survey.areas) area->is_changed = true;

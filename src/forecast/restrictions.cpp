@@ -3,18 +3,27 @@
 namespace skylease::forecast {
 
 SnrBin RestrictedQuota::get_highest_min_bin(const TileDemand& demand) const {
-  const auto& classes = demand.get_signal_classes();
-  if (!lowest_link_bin || classes.empty()) return 0;
-  const SnrBin min_bin = classes.rbegin()->first;
-  return min_bin > *lowest_link_bin ? min_bin : 0;
+  SnrBin min_bin = 0;
+  for (const auto& [limit, minimums] : demand.get_signal_classes()) {
+    if (is_restricted(limit)) min_bin = std::max<SnrBin>(limit.min_bin, 1);
+  }
+  return min_bin;
+}
+
+int RestrictedQuota::count_minimums(const TileDemand& demand,
+                                    const PlacementLimit& placement) const {
+  int count = 0;
+  for (const auto& [limit, minimums] : demand.get_signal_classes()) {
+    if (limit >= placement && is_restricted(limit)) count += minimums.count;
+  }
+  return count;
 }
 
 bool RestrictedQuota::has_all_restrictions(const TileDemand& demand) const {
-  return get_highest_min_bin(demand) == 0 ||
-         std::ranges::all_of(demand.get_signal_classes(), [&](const auto& entry) {
-           return entry.first <= *lowest_link_bin ||
-                  std::ranges::count(restrictions, entry.first, &Restriction::min_bin) > 0;
-         });
+  return std::ranges::all_of(demand.get_signal_classes(), [&](const auto& entry) {
+    return !is_restricted(entry.first) ||
+           std::ranges::count(restrictions, entry.first, &Restriction::placement) > 0;
+  });
 }
 
 TileLinks LinkFilter::select_links(TileLinks links, SnrBin min_bin) {

@@ -90,12 +90,14 @@ std::size_t ShortfallSearch::check_account(std::uint32_t index, Epoch epoch) {
   if ((1 - get_tolerance(0)) * required > outlook.surviving_capacity)
     record_excess(account, 1 - outlook.surviving_capacity / required, outlook.tightest.epoch);
   for (const Restriction& restriction : account.quota.restricted.restrictions) {
-    const double restricted_load = account.get_restricted_load(restriction.min_bin);
+    const double restricted_load = account.get_restricted_load(restriction.placement);
     if ((1 - get_tolerance(0)) * restricted_load <= restriction.capacity) continue;
-    record_excess(account,
-                  (1 - restriction.capacity / restricted_load) *
-                      account.demand.count_minimums(restriction.min_bin) / counts.total,
-                  std::max(epoch, restriction.bottleneck.epoch));
+    record_excess(
+        account,
+        (1 - restriction.capacity / restricted_load) *
+            account.quota.restricted.count_minimums(account.demand, restriction.placement) /
+            counts.total,
+        std::max(epoch, restriction.bottleneck.epoch));
   }
   if (outlook.is_contended) contended_accounts_.push_back(&account);
   return work;

@@ -21,9 +21,12 @@ constexpr double concentrated_load_fraction = 0.1;
 /// A search costs about as much as this many links per satellite of the network.
 constexpr std::size_t search_work_factor = 6;
 
-Efficiency get_minimum_efficiency(const TileDemand& demand, double derating = 1) {
+Efficiency get_minimum_efficiency(const TileDemand& demand, double derating = 1,
+                                  double feeder_remainder_kbps = 0) {
   const UnitProfile& profile = demand.get_profiles().minimum;
-  return make_efficiency(profile, profile[reference_bin], demand.get_minimum_rates(), derating);
+  const double rate_kbps = demand.get_backhaul_kbps().minimum;
+  return make_efficiency(profile, profile[reference_bin],
+                         {rate_kbps, rate_kbps + feeder_remainder_kbps}, derating);
 }
 
 /// Returns infinity if no instant is covered.
@@ -197,8 +200,10 @@ std::vector<Survey> TileSurveyor::survey_links(std::span<TileAccount* const> acc
   for (Survey& survey : surveys) {
     TileAccount& account = *survey.account;
     account.outlook = model.outlook;
+    // These accounts have no restrictions, so their efficiency includes the remainders.
     account.quota.efficiency =
-        get_minimum_efficiency(account.demand, model.quota.efficiency[reference_bin]);
+        get_minimum_efficiency(account.demand, model.quota.efficiency[reference_bin],
+                               account.demand.get_feeder_remainder_kbps());
     survey.regular_links = find_regular_links(window_, account.tile, account.centre);
     list_instants(survey);
   }

@@ -15,7 +15,7 @@ constexpr std::size_t max_table_count = 1024;
 /// them fit beside the sampling margin.
 constexpr double filled_fraction = 1 - 1.2 * sampling_margin;
 
-/// A user without signal is charged as if it had the lowest CQI. See `UserCost::min_bin`.
+/// A user without signal is charged as if it had the lowest CQI. See `PlacementLimit`.
 Cqi get_charged_cqi(double snr_db) { return std::max<Cqi>(1, get_cqi(snr_db)); }
 
 double get_fractional_units(double rate_kbps, double snr_db) {
@@ -164,8 +164,11 @@ UserCost UnitCosts::get_user_cost(const AdmissionLoad& load) {
   const double first_usable_bin =
       table.first_usable_index - std::floor((max_offset_db - satellite_loss_db) * bins_per_db);
   return {std::span(table.satellite_units).subspan(offset).first<snr_bin_count>(),
-          cell_units[cell_index], table.backhaul_kbps, table.feeder_kbps,
-          static_cast<SnrBin>(has_minimum ? clamp_index(first_usable_bin, snr_bin_count) : 0)};
+          cell_units[cell_index],
+          table.backhaul_kbps,
+          table.feeder_kbps,
+          {static_cast<SnrBin>(has_minimum ? clamp_index(first_usable_bin, snr_bin_count) : 0),
+           table.feeder_kbps > table.backhaul_kbps}};
 }
 
 const UnitCosts::Table& UnitCosts::get_min_rate_table(const AdmissionLoad& load) {

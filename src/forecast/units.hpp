@@ -52,14 +52,27 @@ inline constexpr float sampling_margin = 0.005F;
 /// floor twice, and for first units.
 inline constexpr double usable_backhaul_fraction = 0.9;
 
+/// What limits the placement of a minimum's floors, beyond their size.
+struct PlacementLimit {
+  /// True if the minimum is restricted in a tile whose weakest link is in `lowest_link_bin`.
+  bool restricts(SnrBin lowest_link_bin) const {
+    return leaves_feeder_remainder || min_bin > lowest_link_bin;
+  }
+  auto operator<=>(const PlacementLimit&) const = default;
+
+  /// It cannot use the links below this bin, whatever `UserCost::satellite_units` has for them.
+  SnrBin min_bin = 0;
+  /// `max_links` keeps such minimums from filling a feeder link.
+  bool leaves_feeder_remainder = false;
+};
+
 struct UserCost {
   std::span<const double, snr_bin_count> satellite_units;
   double cell_units = 0;
   double backhaul_kbps = 0;  ///< A minimum's floor carries its rate in whole units.
   /// The same, with the remainder of a feeder link that `max_links` keeps such minimums from using.
   double feeder_kbps = 0;
-  /// A minimum cannot use the links below this bin, whatever `satellite_units` has for them.
-  SnrBin min_bin = 0;
+  PlacementLimit limit;
 };
 
 /// True if a cell whose planned SNR is `cell_snr_db` can carry a floor of the minimum `load`.

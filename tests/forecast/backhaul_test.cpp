@@ -163,6 +163,16 @@ TEST(Backhaul, FeedersCarryOnlyTheFloorsThatTheLinkLimitAllows) {
   EXPECT_EQ(count_admissions(71, 3), 5);
 }
 
+TEST(Backhaul, SmallMinimumsTakeTheRemaindersOfFeeders) {
+  const Network network = make_network({.feeder_bps = 100 * mbps}, {{site}, {site}});
+  CapacityForecast forecast(network, {}, ForecastHorizon{});
+  for (int count = 0; count < 4; ++count) forecast.add_load(make_load({55'000'000, 1}));
+  int small_count = 0;
+  for (; forecast.evaluate_request(make_load(), 0).admitted; ++small_count)
+    forecast.add_load(make_load());
+  EXPECT_THAT(small_count, AllOf(Ge(65), Le(4 * (90 - 55) / 2)));
+}
+
 TEST(Backhaul, FeedersLimitMinimumsAfterASatelliteFails) {
   const Saturation unlimited = admit_until_refused(make_network({}, {{site}}));
   EXPECT_EQ(unlimited.bottleneck.kind, BottleneckKind::downlink);
