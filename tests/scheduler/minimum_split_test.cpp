@@ -32,5 +32,17 @@ TEST(MinimumSplitTest, UsesAnAvoidedNodeOnlyIfTheOthersDoNotSuffice) {
   EXPECT_THAT(find_floors(1101), testing::IsEmpty());
 }
 
+TEST(MinimumSplitTest, LeavesTheFailureHeadroomOfOtherMinimums) {
+  const BeamLoad load{.headroom_by_protected_node = {{AccessNodeId{7}, 300}}};
+  const Candidate first{.cqi = 5, .free_floor_units = 1000, .load = &load, .score = 1};
+  Candidate second = first;
+  second.node = AccessNodeId{1};
+  const std::vector candidates{first, second};
+  const UserState user{.terms = {.min_rate_bps = 1200 * get_unit_rate_bps(5)}};
+  EXPECT_THAT(find_split(user, candidates).value_or(MinimumSplit{}),
+              ElementsAre(testing::Field(&FloorPart::floor_units, 700),
+                          testing::Field(&FloorPart::floor_units, 500)));
+}
+
 }  // namespace
 }  // namespace skylease::scheduler
