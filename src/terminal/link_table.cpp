@@ -149,7 +149,8 @@ bool LinkTable::can_adopt(Terminal& terminal, const Link& link, bool has_new_uni
   const Floor floor = evicted.grant.get_floor();
   const NodeState& node = nodes_.get_node(evicted.node);
   return rate_bps >= min_rate_bps || floor.is_empty() ||
-         (node.map_overdue && node.renewed_epoch < clock_.get_current_epoch()) ||
+         (node.map_overdue && node.renewed_epoch < clock_.get_current_epoch() &&
+          nodes_.get_expiry_epoch(evicted) <= clock_.get_current_epoch() + 1) ||
          radio_.get_cqi(terminal.user, evicted.node, to_beam_mask(floor.beam),
                         clock_.get_current_epoch()) < floor.cqi;
 }
