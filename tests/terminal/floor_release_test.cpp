@@ -125,6 +125,14 @@ TEST_F(SingleLink, FirstUnitDoesNotEvictARenewedFloorOfASuspectedNode) {
   EXPECT_EQ(group.get_links(user).at(0).node, AccessNodeId{0});
 }
 
+TEST_F(SingleLink, FirstUnitDoesNotEvictAnUnexpiredFloorOfASilentNode) {
+  admit_user({.min_rate_bps = min_rate_bps, .max_links = 1});
+  send_map(0, 1, {{make_floor_grant(make_floor(min_rate_bps))}});
+  send_map(1, 3,
+           {{make_floor_grant({0, granted_cqi, 1}, GrantOrigin::restore, FloorKind::first_unit)}});
+  EXPECT_EQ(group.get_links(user).at(0).node, AccessNodeId{0});
+}
+
 using PendingClaims = GroupFixture;
 
 TEST_F(PendingClaims, MapThatPrecedesTwoClaimsShowsNeither) {
