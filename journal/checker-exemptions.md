@@ -19,3 +19,8 @@ The verdict says that it lists every exemption. A reading of the checker found a
 | The search waived counters before a CPU shortage too | Removed. Each period without a shortage is checked by itself. `starved-region.toml` ends in its shortage, so `recovery-from-a-cpu-shortage.toml` continues it | `jammed-before-a-cpu-shortage.toml` |
 
 `overcommit` still needs a full beam in the later arrival's first epoch. That is its definition: otherwise the arrival displaced nobody.
+
+## Former failures without a traced fix
+
+Twelve pinned seeds had become plain tests after changes of timing. Each ran again with its own `run.seed` and with 101 to 120: 2 of 252 runs failed, `clocks` 469 with 105 and `single` 5500004 with 107.
+Both are stored in `tests/fault_search/known_failures`. The first fails at 040e38b too; the second was not run there.

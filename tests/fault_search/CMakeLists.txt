@@ -96,7 +96,8 @@ foreach(class seed IN ZIP_LISTS classes seeds)
     COMMAND fault_search --class ${class} --seed ${seed} --count 1 --jobs 1)
 endforeach()
 # Former expected failures. Each also passed with three other values of `run.seed`, at 90% of the
-# time limits.
+# time limits. With 20 more, `clocks` 469 and `single` 5500004 failed once each; known_failures has
+# those runs.
 set(classes clocks low-limits low-limits small single single)
 set(seeds 469 1237 2155 93002093 5300056 5500004)
 foreach(seed IN ITEMS 5047 5298 640041 640178 920005 9400707)
