@@ -17,6 +17,8 @@
 | `Southern`, `W.`, `Sud` as a hemisphere | North and east | Unknown words were ignored | The first two are read. Others skip their record, except below the headings `NS` and `EW` |
 | `33.9 N` beside the hemisphere `S` | South | Only the sign was compared | Skipped |
 
+**Wrong at first.** Every member of an `uplink` object got the prefix, so `uplink_station` lost its coordinates. A second model tester found that. Only rates get it now.
+
 **Not fixed.** `C,1.3,100` below `name,lat,lon,min_rate_kbps` is a position, even if its author left out the latitude. It has the form of every valid row that omits an empty last field, so refusing it would refuse those. See [row-readings](../row-readings.md).
 
 **Cost.** Some files that loaded now need `columns.ignored`. A JSON document that is one record or an object of records, and has arrays of objects, is parsed twice.

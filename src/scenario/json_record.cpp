@@ -85,12 +85,12 @@ void JsonRecordFactory::load_members(const json& object) {
   member_values_.clear();
   const auto add_group = [&](const std::string& key, const json& parent) {
     const std::size_t first_index = names.size();
-    // The direction is a part of the name, so that `uplink.min_rate_kbps` is no downlink rate.
+    // The direction is a part of a rate's name, so that `uplink.min_rate_kbps` is no downlink rate.
     const bool is_uplink = !key.empty() && is_uplink_key(key);
     for (const auto& member : parent.items()) {
       if (member.value().is_object()) continue;
-      names.push_back(is_uplink && !is_uplink_key(member.key()) ? key + "." + member.key()
-                                                                : member.key());
+      names.push_back(is_uplink && is_undirected_rate(member.key()) ? key + "." + member.key()
+                                                                    : member.key());
       member_values_.push_back(&member.value());
     }
     groups.push_back({key, first_index, names.size() - first_index});
@@ -163,6 +163,12 @@ std::string JsonRecordFactory::format_value(std::size_t index) const {
   if (value.is_null()) return {};
   if (value.is_string()) return std::string(trim_text(value.get_ref<const std::string&>()));
   return value.dump();
+}
+
+bool JsonRecordFactory::is_undirected_rate(const std::string& key) {
+  const auto [entry, is_new] = undirected_rates_.try_emplace(key);
+  if (is_new) entry->second = states_rate(key) && !states_uplink(key);
+  return entry->second;
 }
 
 }  // namespace skylease::input

@@ -56,11 +56,14 @@ class JsonRecordFactory {
   std::string format_path(std::size_t index) const;
   std::string format_value(std::size_t index) const;
   bool is_uplink_key(const std::string& key);
+  bool is_undirected_rate(const std::string& key);
 
   std::span<const Column> columns_;
   RecordList& records_;
   std::set<std::string> found_keys_;
-  std::map<std::string, bool> uplink_keys_;  ///< A cache of `states_uplink`.
+  // Caches of `is_uplink_key` and `is_undirected_rate`.
+  std::map<std::string, bool> uplink_keys_;
+  std::map<std::string, bool> undirected_rates_;
   // The following describe the last object.
   std::vector<MemberGroup> groups_;
   std::vector<std::string> member_names_;

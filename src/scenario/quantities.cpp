@@ -139,6 +139,13 @@ const Unit& find_column_unit(const Column& column, const std::string& heading,
   return stated != nullptr ? *stated : *selected;
 }
 
+bool states_rate(const std::string& heading) {
+  static const boost::regex rate(
+      R"( ([kmgt]?bps|[kmgt]bits?|[kmgt]b s|bandwidth|bit ?rate|throughput|cir|mir)"
+      R"(|(min|max|minimum|maximum|guaranteed|committed|peak|data) ?rate) )");
+  return boost::regex_search(split_words(heading), rate);
+}
+
 bool states_uplink(const std::string& heading) {
   static const boost::regex uplink(R"( (uplink|upload|upstream|up|return|ul|tx) )");
   return boost::regex_search(split_words(heading), uplink);
@@ -148,7 +155,7 @@ void check_unused_angle_heading(const Column& column, const std::string& heading
                                 std::span<const std::string> header, std::string_view location) {
   static const boost::regex part(
       R"(^ +(lat|latitude|lon|lng|long|longitude) (min|sec)(ute|ond)?s? +$)");
-  static const boost::regex upper_bound(R"(^ +(lat|latitude) max +$)");
+  static const boost::regex upper_bound(R"( (lat|lon|lng)\w* max | max (lat|lon|lng))");
   const auto is_upper_bound = [](const std::string& each) {
     return boost::regex_match(split_words(each), upper_bound);
   };
@@ -165,9 +172,6 @@ void check_unused_angle_heading(const Column& column, const std::string& heading
 
 void check_unused_heading(const Column& column, const std::string& heading,
                           std::string_view location) {
-  static const boost::regex rate(
-      R"( ([kmgt]?bps|[kmgt]bits?|[kmgt]b s|bandwidth|bit ?rate|throughput|cir|mir)"
-      R"(|(min|max|minimum|maximum|guaranteed|committed|peak|data) ?rate) )");
   static const boost::regex radius(R"( radius | range (k?m|mi|miles|meters|metres) |^ +range +$)");
   // The quantity's name, and then a unit that is not supported.
   static const boost::regex range(
@@ -175,17 +179,18 @@ void check_unused_heading(const Column& column, const std::string& heading,
       boost::regex::icase);
   static const boost::regex capacity(R"(^capacity\W*[(\[]|^capacity[\W_]+[kmgt](b\w*)?$)",
                                      boost::regex::icase);
-  const bool states_rate = is_rate(column.key);
+  const bool is_rate_column = is_rate(column.key);
   const bool has_unknown_unit =
-      (!states_rate || column.key.starts_with("capacity")) &&
-      boost::regex_search(abbreviate_text(heading), states_rate ? capacity : range);
-  if (!(has_unknown_unit ||
-        boost::regex_search(split_words(heading), states_rate ? rate : radius)) ||
+      (!is_rate_column || column.key.starts_with("capacity")) &&
+      boost::regex_search(abbreviate_text(heading), is_rate_column ? capacity : range);
+  if (!(has_unknown_unit || (is_rate_column ? states_rate(heading)
+                                            : boost::regex_search(split_words(heading), radius))) ||
       find_heading(column.ignored_names, {}, {&heading, 1})) {
     return;
   }
-  reject_heading(column, heading, location,
-                 states_rate ? "states a rate, and is unused" : "states a radius, and is unused");
+  reject_heading(
+      column, heading, location,
+      is_rate_column ? "states a rate, and is unused" : "states a radius, and is unused");
 }
 
 }  // namespace skylease::input

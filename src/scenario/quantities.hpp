@@ -35,6 +35,8 @@ std::vector<std::pair<std::string, const Unit*>> list_unit_keys(const Column& co
 const Unit& find_column_unit(const Column& column, const std::string& heading,
                              std::string_view location);
 
+/// Whether a word of `heading` names a rate or its unit.
+bool states_rate(const std::string& heading);
 /// Whether a word of `heading` names the uplink.
 bool states_uplink(const std::string& heading);
 

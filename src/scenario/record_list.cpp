@@ -76,7 +76,8 @@ void RecordList::check_unused_name(const std::string& location, std::span<const 
   if (!checked_unused_names_.insert(name).second) return;
   for (const Column& column : columns) {
     if (column.unit != nullptr) check_unused_heading(column, name, location);
-    if (column.key == "lat") check_unused_angle_heading(column, name, header, location);
+    if (column.key == "lat" && !header.empty())
+      check_unused_angle_heading(column, name, header, location);
   }
 }
 

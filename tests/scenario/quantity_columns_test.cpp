@@ -120,6 +120,9 @@ TEST_F(QuantityColumnsTest, JsonRateIsUsedInItsDirectionOrRefused) {
   EXPECT_EQ(read_user(R"([{"name": "A", "min_rate_kbps": 5,
                            "geometry": {"type": "Point", "coordinates": [9, 1]}}])"),
             (ListedUser{.name = "A", .min_rate_kbps = 5}));
+  EXPECT_EQ(read_user(R"([{"uplink_station": {"name": "A", "lat": 1, "lon": 9}, "cir_kbps": 5,
+                           "area": {"box": {"lat_min": 0, "lat_max": 2}}}])"),
+            (ListedUser{.name = "A", .min_rate_kbps = 5}));
   for (const std::string members :
        {R"("contract": {"sla": {"min_rate_kbps": 5}})", R"("plans": [{"min_rate_kbps": 5}])",
         R"("uplink_plan": {"min_rate_kbps": 5})",
