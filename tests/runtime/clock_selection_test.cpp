@@ -15,11 +15,16 @@ TEST(ClockSelectionTest, FirstHostThatAnswersDecidesIfNoneRuns) {
 }
 
 TEST(ClockSelectionTest, RunningHostsOverrideTheFirstHost) {
-  EXPECT_EQ(select_clock_source({own_clock, std::nullopt, make_used_clock(-1h)}), 2U);
+  EXPECT_EQ(select_clock_source({own_clock, make_used_clock(-1h), make_used_clock(-1h)}), 1U);
   EXPECT_EQ(select_clock_source({ClockEstimate{100ms}, own_clock, make_used_clock(0s)}), 2U);
   EXPECT_EQ(select_clock_source(
                 {make_used_clock(0s), own_clock, make_used_clock(1h + 5ms), make_used_clock(1h)}),
             2U);
+}
+
+TEST(ClockSelectionTest, HostThatStartedAloneDoesNotOverrideTheFirstHost) {
+  EXPECT_EQ(select_clock_source({own_clock, make_used_clock(2h)}), 0U);
+  EXPECT_EQ(select_clock_source({ClockEstimate{1ms}, make_used_clock(2h), own_clock}), 0U);
 }
 
 TEST(ClockSelectionTest, OwnClockBreaksATie) {

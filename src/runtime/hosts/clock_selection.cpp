@@ -27,6 +27,13 @@ std::size_t select_clock_source(const ClockEstimates& estimates) {
     return std::pair(count_votes(estimates, *clock), -std::chrono::abs(clock->offset));
   };
   const ClockEstimate best = std::ranges::max_element(estimates, {}, get_rank)->value();
+  const auto first = std::ranges::find_if(estimates, &std::optional<ClockEstimate>::has_value);
+  // A machine that has started alone runs on its own wall clock.
+  const std::ptrdiff_t vote_count = count_votes(estimates, best);
+  const bool is_established = vote_count >= 2 && 2 * vote_count >= std::ssize(estimates);
+  if (const ClockEstimate first_clock = first->value();
+      !is_established && !first_clock.is_in_use && !do_clocks_agree(best, first_clock))
+    return first - estimates.begin();
   return std::ranges::find_if(estimates,
                               [&](const std::optional<ClockEstimate>& clock) {
                                 return clock && clock->is_in_use == best.is_in_use &&

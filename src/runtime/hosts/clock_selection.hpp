@@ -19,8 +19,8 @@ struct ClockEstimate {
 using ClockEstimates = std::vector<std::optional<ClockEstimate>>;
 
 /// Returns the first host of the largest group of agreeing clocks that are in use. Of two such
-/// groups, it selects the one nearer to this machine's clock. If no clock is in use, returns the
-/// first host with an estimate.
+/// groups, it selects the one nearer to this machine's clock. The first host with an estimate
+/// decides instead if it is starting too, and that group has one host or under half of all.
 std::size_t select_clock_source(const ClockEstimates& estimates);
 /// Whether a majority of all hosts runs on a time that differs from this machine's.
 bool is_clock_outvoted(const ClockEstimates& estimates);
