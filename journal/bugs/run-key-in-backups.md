@@ -4,8 +4,11 @@
 
 **Missing rule.** A backup without the key file gives no access to the cluster.
 
-**Fix.** `backup` encrypts the ring's run keys once under each of them, with libsodium's `crypto_secretbox`. Any key file of the ring opens all at the next `up`. With a later key file, that key replaces them,
+**Fix.** `backup` encrypts each machine's run keys once under every machine's keys, with libsodium's `crypto_secretbox`. Any of those key files opens all at the next `up`. With a later key file, that key replaces them,
 and the stored token keys expire through the usual rotation.
+
+**Wrong at first.** Each ring was sealed under its own keys. A second model tester backed up between two machines' `rotate-keys`: the new key file opened one ring and replaced the others' keys, and no leader was elected.
+Separate backups of stopped machines can still differ in that way, and then need the old key file.
 
 **Rejected.** Omitting the run keys: a machine that joins from a backup during a rotation needs the old one.
 

@@ -142,15 +142,21 @@ Manifest store_snapshots(const std::vector<MachineSnapshot>& machines,
 }
 
 /// A run key operates every machine, so a backup must not reveal one.
-void seal_run_keys(MachineSnapshot& machine) {
-  machine.read_file = [read_file = std::move(machine.read_file)](const std::string& name) {
-    std::string contents = read_file(name);
-    if (name != ClusterDirectory("").get_previous_keys_path()) return contents;
-    wire::PreviousKeys keys;
-    if (!keys.ParseFromString(contents))
-      throw std::runtime_error(fmt::format("{}: not a valid {}", name, keys.GetTypeName()));
-    return runtime::seal_key_ring(keys).SerializeAsString();
-  };
+void seal_run_keys(std::vector<MachineSnapshot>& machines) {
+  const std::string ring_name = ClusterDirectory("").get_previous_keys_path();
+  std::vector<wire::PreviousKeys> rings(machines.size());
+  for (std::size_t index = 0; index < machines.size(); ++index) {
+    if (std::ranges::count(machines[index].file_names, ring_name) > 0 &&
+        !rings[index].ParseFromString(machines[index].read_file(ring_name)))
+      throw std::runtime_error(fmt::format("{} is damaged", ring_name));
+  }
+  rings = runtime::seal_key_rings(std::move(rings));
+  for (std::size_t index = 0; index < machines.size(); ++index) {
+    machines[index].read_file = [ring_name, ring = rings[index].SerializeAsString(),
+                                 read_file = machines[index].read_file](const std::string& name) {
+      return name == ring_name ? ring : read_file(name);
+    };
+  }
 }
 
 /// An interrupted backup has no manifest.
@@ -180,7 +186,7 @@ BackupSummary create_backup(const fs::path& state_directory, const fs::path& bac
       reaches_hosts
           ? open_cluster_snapshot(state_directory, timeout, backup_directory)
           : ClusterSnapshot{{open_local_snapshot(state_directory, timeout, backup_directory)}};
-  std::ranges::for_each(cluster.machines, seal_run_keys);
+  seal_run_keys(cluster.machines);
   const Manifest manifest = store_snapshots(cluster.machines, backup_directory, summary);
 
   std::map<std::string, std::string> read_errors;

@@ -179,8 +179,11 @@ TEST(KeyRingTest, NoOrderOfRotationsAndRestartsSeparatesTwoMachines) {
 TEST(KeyRingTest, SealedRingOpensWithEachOfItsKeysAndRevealsNone) {
   const std::vector run_keys{generate_key(), generate_key()};
   KeyRing keys(run_keys[0], {2});
+  const wire::PreviousKeys unrotated = keys.get_previous_keys();
   keys.begin_rotation(run_keys[1], {4});
-  const wire::PreviousKeys sealed = seal_key_ring(seal_key_ring(keys.get_previous_keys()));
+  const std::vector rings = seal_key_rings(seal_key_rings({keys.get_previous_keys(), unrotated}));
+  const wire::PreviousKeys& sealed = rings[0];
+  EXPECT_EQ(KeyRing(run_keys[1], {4}, rings[1]).list_run_keys(), run_keys);
   for (const Key& key : run_keys)
     EXPECT_EQ(sealed.SerializeAsString().find(std::string(key.begin(), key.end())),
               std::string::npos);

@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include <set>
+
 namespace skylease::runtime {
 namespace {
 
@@ -19,28 +21,41 @@ std::array<unsigned char, crypto_secretbox_KEYBYTES> derive_sealing_key(const Ke
   return key;
 }
 
-}  // namespace
+/// A directory that was restored, and not started since, has a sealed ring.
+bool is_sealed(const wire::PreviousKeys& keys) { return keys.version() >= sealed_key_ring_version; }
 
-wire::PreviousKeys seal_key_ring(wire::PreviousKeys keys) {
-  if (keys.version() >= sealed_key_ring_version) return keys;  // Restored, and not started since.
+void seal_key_ring(const std::set<Key>& opening_keys, wire::PreviousKeys& keys) {
   keys.set_version(sealed_key_ring_version);
-  if (!keys.run_key().empty()) {
-    wire::KeyRingEntry& entry = *keys.add_entries();
-    entry.mutable_run_key()->swap(*keys.mutable_run_key());
-    entry.mutable_token_key()->swap(*keys.mutable_token_key());
-  }
   std::string run_keys;
-  for (const wire::KeyRingEntry& entry : keys.entries()) run_keys += entry.run_key();
-  for (wire::KeyRingEntry& entry : *keys.mutable_entries()) {
-    const auto key = derive_sealing_key(parse_key(entry.run_key(), "a key in previous.keys"));
+  for (wire::KeyRingEntry& entry : *keys.mutable_entries())
+    run_keys += std::exchange(*entry.mutable_run_key(), {});
+  for (const Key& key : opening_keys) {
     std::string box(overhead_bytes + run_keys.size(), '\0');
     randombytes_buf(box.data(), nonce_bytes);
     crypto_secretbox_easy(get_buffer(box) + nonce_bytes, get_buffer(run_keys), run_keys.size(),
-                          get_buffer(box), key.data());
+                          get_buffer(box), derive_sealing_key(key).data());
     keys.add_sealed_run_keys(std::move(box));
-    entry.clear_run_key();
   }
-  return keys;
+}
+
+}  // namespace
+
+std::vector<wire::PreviousKeys> seal_key_rings(std::vector<wire::PreviousKeys> rings) {
+  std::set<Key> run_keys;
+  for (wire::PreviousKeys& keys : rings) {
+    if (is_sealed(keys)) continue;
+    if (!keys.run_key().empty()) {
+      wire::KeyRingEntry& entry = *keys.add_entries();
+      entry.mutable_run_key()->swap(*keys.mutable_run_key());
+      entry.mutable_token_key()->swap(*keys.mutable_token_key());
+    }
+    for (const wire::KeyRingEntry& entry : keys.entries())
+      run_keys.insert(parse_key(entry.run_key(), "a key in previous.keys"));
+  }
+  for (wire::PreviousKeys& keys : rings) {
+    if (!is_sealed(keys)) seal_key_ring(run_keys, keys);
+  }
+  return rings;
 }
 
 wire::PreviousKeys unseal_key_ring(wire::PreviousKeys keys, const Key& run_key) {
