@@ -12,6 +12,7 @@ which `down` prints and returns as `lost_service_records`. Its exit status stays
 **Rejected.** Only a longer timeout: the hosts serve while they wait, and that time would be unknown.
 
 **Wrong at first.** Both threads closed their connections at once, so neither checkpointed SQLite's log. They now close in turn.
+The launcher also answered no peer while it stored, so machines that stopped together waited 5 s for each other. They now take 0.3 s.
 
 **Result.** The same run took 6.8 s to stop, and no sampled terminal had over 6.6 s unknown.
 

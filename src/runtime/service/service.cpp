@@ -197,7 +197,19 @@ void Service::stop_nodes() {
   }
   RunSummary summary = history_.summarize_segment();
   supervisor_.stop_nodes();
-  const std::vector<std::string> record_losses = usage_->store_final_records();
+  auto storing = std::async(std::launch::async, &UsageService::store_final_records, usage_.get());
+  // Machines that stop together exchange their last records with each other.
+  do {
+    socket_.answer_requests([this](const Json& request, const Responder& respond) {
+      if (request.at("command") != usage_exchange_command && request.at("command") != "stop")
+        throw std::runtime_error("the launcher is stopping");
+      accept_request(request, respond);
+    });
+    environment_.run_step("handle an event", [this] {
+      run_until(io_, 10ms, [this] { return socket_.has_requests(); });
+    });
+  } while (storing.wait_for(0s) != std::future_status::ready);
+  const std::vector<std::string> record_losses = storing.get();
   for (const std::string& loss : record_losses) progress_.print_timed_line("warning: " + loss);
   for (const Responder& respond : stop_responders_) respond([&] { return Json(record_losses); });
   io_.poll();

@@ -12,7 +12,7 @@ namespace skylease::runtime {
 class UsageCollector {
  public:
   /// If it throws, the hosts repeat those records.
-  using RecordHandler = std::function<void(usage::Records)>;
+  using RecordHandler = std::function<void(usage::Records&&)>;
 
   /// `stop_time` is when an earlier launcher last ran the nodes, if that is known.
   UsageCollector(std::shared_ptr<ClusterControl> control, std::optional<Time> stop_time)

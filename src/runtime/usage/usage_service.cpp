@@ -117,7 +117,7 @@ struct UsageService::State {
   }
 
   /// Throws DatabaseError if neither this machine nor another has stored `records`.
-  void save_records(Writer& writer, usage::Records records) {
+  void save_records(Writer& writer, usage::Records&& records) {
     // Of two versions of a record, the later must win, whichever way each has taken.
     for (wire::UsageRecord& record : records) record.set_sequence(++writer.last_sequence);
     try {
@@ -136,7 +136,7 @@ struct UsageService::State {
   usage::Records collect_final_records(UsageCollector& collector) {
     usage::Records records;
     const std::vector<NodeAddress> silent_nodes =
-        collector.collect_records(/*is_final=*/true, [&](usage::Records batch) {
+        collector.collect_records(/*is_final=*/true, [&](usage::Records&& batch) {
           std::ranges::move(batch, std::back_inserter(records));
           update_state();
         });
