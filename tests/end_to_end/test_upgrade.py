@@ -100,7 +100,8 @@ def test_machines_upgrade_in_any_order_and_keep_duplicate_names(hosts, tmp_path,
     assert first.get_status()["registry"]["duplicate_names"] == 0
 
 
-def test_upgrade_continues_without_a_lost_machine(hosts):
+def upgrade_without_host_c(hosts):
+    """Follows the changelog's steps for a lost machine, and returns the cluster of host a."""
     del hosts["c"]
     for host in hosts.values():
         run_without_waiting(host, "up", *host.up_arguments)
@@ -113,4 +114,9 @@ def test_upgrade_continues_without_a_lost_machine(hosts):
     for host in hosts.values():
         run_without_waiting(host, "recover", "--region", 0, "--accept-data-loss")
     assert first.run_command("retire-host", "c")["added_replicas"]
+    return first
+
+
+def test_upgrade_continues_without_a_lost_machine(hosts):
+    first = upgrade_without_host_c(hosts)
     wait_until(lambda: first.get_status()["registry"]["voting_count"] == 3)

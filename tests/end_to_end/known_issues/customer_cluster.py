@@ -16,6 +16,7 @@ from ring_cluster import NO_SPLITS, wait_for_registry
 from test_takeover import MIN_RATE_BPS, NAMES, wait_for_instance
 
 POSITION = {"lat_deg": 0, "lon_deg": 12}
+MAX_BATCH_SIZE = 250
 RELAY_DELAY = "relay = [{ delay_ms = [20, 80] }]\n"
 ONE_CUSTOMER_HOST = ("--customer-hosts", 1)
 
@@ -37,7 +38,12 @@ def request_json(client, method, path, body=None):
 
 def create_customers(client, count, **keys):
     """Returns the ascending users of `count` new terminals with the same `keys`."""
-    return sorted(state.user for state in client.create_terminals([{**POSITION, **keys}] * count))
+    users = []
+    # Concurrent batches exceed the registry's deadline on a loaded machine.
+    while batch_size := min(count - len(users), MAX_BATCH_SIZE):
+        states = client.create_terminals([{**POSITION, **keys}] * batch_size)
+        users += [state.user for state in states]
+    return sorted(users)
 
 
 def admit_customers(client, count, min_rate_bps=MIN_RATE_BPS, **keys):
