@@ -115,9 +115,12 @@ void Router::add_route(std::string method, std::string path, Handler handler,
                  deadline = std::chrono::steady_clock::now() + worker_timeout] {
       try {
         if (std::chrono::steady_clock::now() >= deadline) {
-          throw runtime::UnavailableError(
+          Json error = describe_error(
+              HttpStatus::unavailable,
               fmt::format("earlier requests occupied this route for {} s; this one had no effect",
                           worker_timeout / 1s));
+          if (request.method != "GET") error["error"]["may_take_effect"] = false;
+          return respond(make_json_response(error, HttpStatus::unavailable));
         }
         respond(handler(request));
       } catch (const std::exception&) {

@@ -36,7 +36,7 @@ def read_error(connection):
         return json.load(response).get("error")
 
 
-@pytest.mark.parametrize("process", ["api-agent"])
+@pytest.mark.parametrize("process", ["api-agent", "launcher"])
 def test_change_that_waits_in_a_paused_process_expires(ring, process):
     cluster, client = ring
     [user] = create_users(client, 1, 10, min_rate_bps=128_000)

@@ -1,6 +1,7 @@
 #include "api/http_module/session.hpp"
 
 #include <fmt/format.h>
+#include <netinet/tcp.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/asio/co_spawn.hpp>
@@ -85,6 +86,15 @@ HttpRequest convert_request(http::request<http::string_body>& message) {
   return request;
 }
 
+/// Returns for how long the kernel has received no data on `socket`. A request waits there while
+/// this process is paused, and its client can have given up since.
+std::chrono::milliseconds get_input_age(asio::ip::tcp::socket& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  return std::chrono::milliseconds(info.tcpi_last_data_recv);
+}
+
 class Session : public std::enable_shared_from_this<Session> {
  public:
   Session(SessionContext& context, asio::ip::tcp::socket socket,
@@ -138,6 +148,7 @@ class Session : public std::enable_shared_from_this<Session> {
     if (!connection_->socket.is_open())
       throw boost::system::system_error(asio::error::connection_aborted);
     connection_->is_reading = false;
+    if (request->method != "GET") request->arrival_instant -= get_input_age(connection_->socket);
     const auto completion = make_completion<HttpResponse>();
     context_.handler(std::move(*request), make_callback(completion));
     co_await wait_for_completion(*completion);
