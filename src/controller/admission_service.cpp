@@ -83,6 +83,7 @@ void AdmissionService::handle_request(const AdmissionRequest& request,
     proposal.entry.redirected_sequence = std::max(committed->redirected_sequence, request.sequence);
     return proposals_.submit_proposal(proposal);
   }
+  proposal.confirmed_epoch = origin.confirmed_epoch;
   proposal.entry.sequence = request.sequence;
   proposal.entry.change_refusal = AdmissionReason::none;
   const bool is_admitted = committed && committed->is_served();

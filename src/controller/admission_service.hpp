@@ -11,6 +11,7 @@ namespace skylease::controller {
 struct RequestOrigin {
   std::uint64_t version = 0;  ///< Of the request's report.
   AccessNodeId node{};
+  std::uint32_t confirmed_epoch = 0;  ///< See `Proposal`.
 };
 
 class AdmissionService : private AdmissionParts {

@@ -28,6 +28,10 @@ struct Proposal {
 
   bool is_change() const { return kind == Kind::change; }
   bool is_decided() const { return stage >= Stage::committing; }
+  /// Returns the admission epoch of a decision in `epoch`.
+  Epoch get_decision_epoch(Epoch epoch) const {
+    return confirmed_epoch > 0 ? confirmed_epoch : epoch;
+  }
 
   LedgerEntry entry;
   /// The access node that delivered the request, if a request caused the entry.
@@ -38,6 +42,8 @@ struct Proposal {
   std::uint32_t redirected_sequence = 0;
   /// The rank epoch of the booking that grants the request, or 0.
   std::uint32_t booked_epoch = 0;
+  /// The admission epoch of an earlier decision on the request, which the ledger has lost, or 0.
+  std::uint32_t confirmed_epoch = 0;
   Kind kind = Kind::decision;
   Stage stage = Stage::queued;
   std::uint64_t serial = 0;          ///< Tells the held proposals of one user apart.

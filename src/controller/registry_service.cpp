@@ -85,6 +85,7 @@ bool RegistryService::handle_request(const wire::MeasuredRequest& measured) {
     request.report.demand_bps = state->demand_bps;
     origin = {std::max(state->report_version, origin.version), state->uplink_node};
   }
+  origin.confirmed_epoch = measured.confirmed_epoch();
   admissions_.handle_request(request, origin);
   return true;
 }

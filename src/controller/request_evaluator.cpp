@@ -186,7 +186,7 @@ void RequestEvaluator::decide_admission(Proposal& proposal, const AdmissionVerdi
   if (proposal.is_change()) return changes_.decide_increase(proposal, verdict, epoch_);
   entry.state = verdict.admitted ? LedgerState::admitted : LedgerState::refused;
   entry.reason = verdict.reason;
-  entry.set_admission_epoch(epoch_);
+  entry.set_admission_epoch(proposal.get_decision_epoch(epoch_));
   if (!verdict.admitted || entry.terms.min_rate_bps == 0) {
     proposals_.release_proposal(entry.user);
   } else {

@@ -207,6 +207,10 @@ wire::MeasuredRequest RequestDriver::make_request(UserId user, const Task& task)
   message.set_report_version(measurement.report_version);
   message.set_access_node(measurement.access_node);
   message.set_is_inquiry(!task.measurement && needs_measurement(row));
+  if (row.phase() == Customer::ADMITTED) {
+    if (const auto token = customer::decode_decision(user, row.decision()).token)
+      message.set_confirmed_epoch(token->admission_epoch);
+  }
   return message;
 }
 

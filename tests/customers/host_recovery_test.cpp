@@ -1,4 +1,6 @@
 // A host with an older disk overrides nothing that the registry has committed.
+#include <gtest/gtest-spi.h>
+
 #include "customers/customer_cluster.hpp"
 #include "terminal_host/terminal_log.hpp"
 
@@ -59,6 +61,36 @@ TEST_F(OlderDiskTest, AnAdmissionInAnotherRegionKeepsItsRank) {
   EXPECT_EQ(find_entry(get_region(east), user)->admission_epoch, admission_epoch);
   EXPECT_EQ(get_terminal(user).state(), "admitted");
   EXPECT_THAT(get_terminal(user).links(), testing::Not(IsEmpty()));
+}
+
+TEST_F(OlderDiskTest, MinimumsThatALedgerHasLostKeepTheirRanks) {
+  const RegionId region = get_region(west);
+  const std::uint32_t raised = admit_terminal(west);
+  const auto backup = back_up_nodes(list_replicas(region));
+  change_terminal(raised, {make_request(200'000)});
+  const std::uint32_t added = admit_terminal(west);
+  const std::vector<LedgerEntry> entries{*find_entry(region, raised), *find_entry(region, added)};
+  restore_nodes(backup);
+  run_for(20s);
+  for (const LedgerEntry& expected : entries) {
+    const LedgerEntry* const entry = find_entry(region, to_index(expected.user));
+    ASSERT_TRUE(entry && entry->terms == expected.terms);
+    EXPECT_EQ(entry->admission_epoch, expected.admission_epoch);
+  }
+}
+
+// Without the registry, a host cannot tell an old disk from a current one, and must serve.
+TEST_F(OlderDiskTest, KnownIssueWithoutTheRegistryAMinimumIsServedAtItsOldPosition) {
+  const std::uint32_t user = admit_terminal(west);
+  const auto backup = back_up_nodes({customer_host});
+  change_terminal(user, {make_move(uncovered)});
+  run_for(2s);
+  command_nodes(list_nodes(Role::registry), Operation::kill);
+  restore_host(backup, 3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_terminal(user).links_size(), 0), "links_size");
+  command_nodes(list_nodes(Role::registry), Operation::restart);
+  run_for(6s);
+  EXPECT_EQ(get_terminal(user).links_size(), 0);
 }
 
 TEST_F(OlderDiskTest, AStoredReleaseDoesNotEndALaterAdmission) {

@@ -2,12 +2,10 @@
 
 import shutil
 
-from expected_failure import assert_promise, mark_known_issue, require_precondition
 from process_cluster import wait_until
 from ring_cluster import create_users, export_user_rows, run_for, start_ring
 
 
-@mark_known_issue("a higher minimum that a ledger has lost is decided again, with a later rank")
 def test_higher_minimum_keeps_its_rank_in_an_older_ledger(program, run_skylease, tmp_path):
     with start_ring(program, tmp_path) as (cluster, client):
         [user] = create_users(client, 1, 10, min_rate_bps=128_000)
@@ -17,7 +15,7 @@ def test_higher_minimum_keeps_its_rank_in_an_older_ledger(program, run_skylease,
             shutil.copytree(directory, tmp_path / directory.name)
         cluster.start_cluster()
         state = cluster.connect_client().get_terminal(user).request_admission(256_000)
-        require_precondition(state.min_rate_bps == 256_000, "expected the change to be accepted")
+        assert state.min_rate_bps == 256_000
         run_for(cluster, 2)
         cluster.run_command("down")
         for directory in directories:
@@ -30,4 +28,4 @@ def test_higher_minimum_keeps_its_rank_in_an_older_ledger(program, run_skylease,
         epochs = {row["admission_epoch"]
                   for row in export_user_rows(run_skylease, cluster, "admissions", user)
                   if row["event"] == "admitted" and row["min_rate_bps"] == "256000"}
-        assert_promise(len(epochs) == 1, epochs)
+        assert len(epochs) == 1
