@@ -14,6 +14,7 @@ from pathlib import Path
 from skylease import Client
 
 from http_load import run_load
+from keyed_load import REPORT_INTERVAL_S, measure_keyed_writes
 from machine_faults import measure_failovers, measure_outage
 from machines import NAMES, Cluster, run_cluster, wait_until
 
@@ -100,10 +101,11 @@ def measure_admissions(cluster: Cluster, count: int, timeout_s: float) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("measurements", nargs="+",
-                        choices=["writes", "reads", "failover", "outage", "admissions"])
+                        choices=["writes", "keys", "reads", "failover", "outage", "admissions"])
     parser.add_argument("--program", type=Path, default=Path("build/release/skylease"))
     parser.add_argument("--connections", type=int, nargs="+", default=[5000], help="for writes")
-    parser.add_argument("--duration-s", type=int, default=15, help="of writes")
+    parser.add_argument("--duration-s", type=int, default=15, help="of writes and keys")
+    parser.add_argument("--rate", type=int, default=10_000, help="of writes per second, for keys")
     parser.add_argument("--repeats", type=int, default=3, help="of each fault of the leader")
     parser.add_argument("--outage-s", type=float, default=600)
     parser.add_argument("--customers", type=int, default=1_000_000, help="for admissions")
@@ -115,6 +117,10 @@ def main() -> None:
     if {"writes", "reads"} & set(arguments.measurements):
         with run_cluster(program, "ring.toml") as cluster:
             measure_requests(cluster, arguments)
+    if "keys" in arguments.measurements:
+        with run_cluster(program, "ring.toml") as cluster:
+            measure_keyed_writes(cluster, create_customers(cluster, 10_000), arguments.rate,
+                                 max(arguments.duration_s, REPORT_INTERVAL_S))
     if "failover" in arguments.measurements:
         with run_cluster(program, "ring.toml") as cluster:
             measure_failovers(cluster, create_customers(cluster, 200), arguments.repeats)
