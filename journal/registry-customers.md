@@ -94,7 +94,7 @@ Changes and reads of single terminals and names are linearizable, unless an answ
 
 A host gets a lease of 0.7 s with each poll that leaves it up to date. The leader confirms a change, or sends it to a region, only once every host has
 acknowledged its changed rows or has lost its lease. Between two polls it pushes the rows. A host's failure therefore delays changes once, by up to 0.95 s. This assumes that monotonic clocks run at the same rate
-over a second; nothing else in the registry depends on a clock.
+over a second. [Deadlines and expiry](registry-deadlines.md) are the registry's other uses of a clock.
 
 ### Repairs
 
@@ -117,9 +117,10 @@ the highest one that they know. A host whose cursor is from a discarded history 
 
 | Limit | Value |
 |---|---|
-| An idempotency key is remembered for | 10 minutes, or 1,000,000 changes |
+| An idempotency key is remembered for | [10 minutes and 15 s](registry-deadlines.md). Beyond 12,500,000 keys, or about 20,000 changes per second, changes get 429 |
+| Changes that a running instance of their host has not read, beyond which others get 429 | [Two pages](host-feed.md): 16,000 rows or 1.3 MB, and fewer rows for a slow instance |
 | Uncommitted changes, beyond which others get 429 | 50,000. While the leader is behind, large batches and the changes after them wait for up to 3 s |
-| Moves between tiles, per terminal host | 2,000 per second after a burst of 250. While the host is over 100 ms behind, 40 such moves, requests, releases and deletions |
+| Moves between tiles, per terminal host | 2,000 per second after a burst of 250. While the host is over 100 ms behind, 40 such moves, requests, releases and deletions. After an overload of 1 s or more, that lasts as long again, up to 5 s |
 | A deleted customer | Its row stays, in the registry and on its host |
 
 ### Formats

@@ -38,7 +38,7 @@ that offer up to 50 Mbit/s and are changed continuously. The failed machine also
 | Full stop | 2.1 s | Not measured |
 
 Before, a lost machine's minimums were unserved until it returned. In the simulator, 60 seeds of machine failures had at most 2.1 s, and 60 of drains no lost epoch.
-Most of an outage is the 1.5 s of silence. Hosts with more than 1,000 customers were not measured.
+Most of an outage is the 1.5 s of silence. [host-feed.md](host-feed.md#measured) has a host with 50,000 customers.
 
 ## What the search found
 

@@ -14,5 +14,6 @@ A region's log protects only a customer that reached a ledger, and not one witho
 
 **Fix.** Such entries have version 2, and so has a snapshot from the first such row on. Programs from c8d99eb3 on read both. A cluster without these features still writes version 1.
 Entries that c8d99eb3 wrote keep version 1 until the next snapshot replaces them.
+No release is affected: 701d347 has no registry, and 040e38b, the next one, both writes version 2 and reads those fields in an entry of either version.
 
 **Tests.** `RegistryVersionTest`.
