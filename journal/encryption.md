@@ -63,4 +63,4 @@ The launchers of `up` call each other over TCP, on the same port, for commands t
 ends have shown a common key. Whoever has the key file can thus operate every machine, and read its backup.
 
 The frames of `--collect` are encrypted with a key chain derived from the run key. Keys and
-data directories are not sent. A peer without the key can occupy the 16 connections and so delay the transfer.
+data directories are not sent. A connection without the key [yields its slot](bugs/silent-peers-block-collect.md).

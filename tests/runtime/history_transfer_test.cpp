@@ -50,6 +50,22 @@ TEST_F(HistoryTransferTest, HostWithoutRecordsGetsAnEmptyHistoryDirectory) {
   EXPECT_TRUE(std::filesystem::is_directory(destination.get_path() / "hosts/second/history"));
 }
 
+TEST_F(HistoryTransferTest, SilentConnectionsDoNotBlockAHost) {
+  source.write_file("run.json", "{}");
+  options.timeout = 20s;
+  auto missing_hosts = start_collector();
+  asio::io_context io;
+  std::vector<asio::ip::tcp::socket> silent_sockets;
+  while (silent_sockets.size() < 48) {
+    asio::ip::tcp::socket socket(io);
+    std::error_code error;
+    socket.connect({asio::ip::address_v4::loopback(), options.collector.port}, error);
+    if (!error) silent_sockets.push_back(std::move(socket));
+  }
+  send_history(options, 1, source.get_path());
+  EXPECT_THAT(missing_hosts.get(), testing::IsEmpty());
+}
+
 TEST_F(HistoryTransferTest, StoresNothingFromAHostWithAnotherKey) {
   source.write_file("run.json", "{}");
   options.timeout = 600ms;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 
 #include <atomic>
 #include <fstream>
@@ -27,6 +28,9 @@ constexpr std::size_t chunk_bytes = max_frame_bytes / 2;
 constexpr std::size_t max_connection_count = 16;
 constexpr Duration connect_retry_interval = 250ms;
 constexpr Duration accept_interval = 10ms;
+/// A sender's greeting follows its connection at once. The connections without one then end faster
+/// than they are accepted.
+constexpr Duration min_greeting_time = accept_interval * max_connection_count / 2;
 
 /// Encrypted frames on one blocking connection. The functions throw `std::runtime_error`.
 class FrameStream {
@@ -122,19 +126,26 @@ class Collector {
     tcp::acceptor acceptor(io_, to_tcp_endpoint(options_.collector));
     acceptor.non_blocking(true);
     fs::create_directories(directory_.get_hosts_path());
-    std::list<std::future<void>> connections;
+    std::list<Connection> connections;
     while (!list_missing_hosts().empty() &&
            Clock::now() < last_progress_time_.load() + options_.timeout) {
       std::this_thread::sleep_for(accept_interval);
-      connections.remove_if(
-          [](const auto& result) { return result.wait_for(0s) == std::future_status::ready; });
-      if (connections.size() == max_connection_count) continue;
+      connections.remove_if([](const Connection& each) {
+        return each.result.wait_for(0s) == std::future_status::ready;
+      });
+      if (connections.size() == max_connection_count) {
+        end_unauthenticated_connections(connections, Clock::now() - min_greeting_time);
+        continue;
+      }
       std::error_code error;
       tcp::socket socket = acceptor.accept(error);
       if (error) continue;
-      connections.push_back(
-          std::async(std::launch::async, &Collector::handle_connection, this, std::move(socket)));
+      Connection& connection = connections.emplace_back(
+          FileDescriptor(::fcntl(socket.native_handle(), F_DUPFD_CLOEXEC, 0)));
+      connection.result = std::async(std::launch::async, &Collector::handle_connection, this,
+                                     std::move(socket), std::ref(connection.is_authenticated));
     }
+    end_unauthenticated_connections(connections, Clock::time_point::max());
   }
 
   std::vector<std::string> list_missing_hosts() const {
@@ -145,12 +156,30 @@ class Collector {
   }
 
  private:
-  void handle_connection(tcp::socket socket) {
+  struct Connection {
+    explicit Connection(FileDescriptor descriptor) : socket(std::move(descriptor)) {}
+
+    FileDescriptor socket;  ///< A duplicate, which stays valid after the thread has closed its own.
+    Clock::time_point accept_time = Clock::now();
+    std::atomic<bool> is_authenticated = false;
+    std::future<void> result;
+  };
+
+  static void end_unauthenticated_connections(const std::list<Connection>& connections,
+                                              Clock::time_point max_accept_time) {
+    for (const Connection& connection : connections) {
+      if (!connection.is_authenticated && connection.accept_time <= max_accept_time)
+        ::shutdown(connection.socket.get(), SHUT_RDWR);
+    }
+  }
+
+  void handle_connection(tcp::socket socket, std::atomic<bool>& is_authenticated) {
     const fs::path partial_path =
         directory_.get_cluster_path() / fmt::format("transfer-{}", generate_seed());
     try {
       FrameStream stream(tcp::iostream(std::move(socket)), options_);
       const std::string& name = options_.host_names.at(stream.receive_frame().host_index());
+      is_authenticated = true;
       stream.send_frame({});
       for (auto frame = stream.receive_frame(); frame.has_chunk(); frame = stream.receive_frame()) {
         store_chunk(frame.chunk(), partial_path);
