@@ -1,4 +1,6 @@
 // Terminals and ledgers converge without a radio, and after either has lost state.
+#include <gtest/gtest-spi.h>
+
 #include "customers/customer_cluster.hpp"
 
 namespace skylease {
@@ -96,6 +98,55 @@ TEST_F(ReconciliationTest, ChangeThatARestoredLedgerRefusesEndsNoAdmission) {
   EXPECT_EQ(get_terminal(user).change_refusal(), to_index(AdmissionReason::no_capacity));
   ASSERT_THAT(list_serving_regions(user), ElementsAre(get_region(west)));
   EXPECT_EQ(find_entry(get_region(west), user)->terms.min_rate_bps, min_rate_bps);
+}
+
+TEST_F(ReconciliationTest, RegainedMinimumsInAResoldAreaGetNoLinkAndEnd) {
+  const auto fill_area = [this] {
+    std::vector<std::uint32_t> users = create_terminals(100, west, {make_request(8'000'000)});
+    run_for(5s);
+    std::erase_if(users, [this](std::uint32_t user) {
+      if (get_terminal(user).state() == "admitted") return false;
+      change_terminal(user, {make_deletion()});
+      return true;
+    });
+    return users;
+  };
+  const std::vector<std::uint32_t> deleted_users = fill_area();
+  ASSERT_LT(deleted_users.size(), 100);
+  const auto backup = back_up_nodes(list_replicas(get_region(west)));
+  for (const std::uint32_t user : deleted_users) change_terminal(user, {make_deletion()});
+  run_for(3s);
+  const std::vector<std::uint32_t> later_users = fill_area();
+  ASSERT_GT(later_users.size(), deleted_users.size() / 2);
+  restore_nodes(backup);
+  for (const auto& [replica, disk] : backup) raise_replica_term(get_node(replica), 1000);
+  std::size_t max_entry_count = 0;
+  for (const Time end = cluster.get_time() + 3s; cluster.get_time() < end; run_for(100ms)) {
+    std::size_t entry_count = 0;
+    for (const std::uint32_t user : deleted_users) {
+      ASSERT_THAT(get_terminal(user).links(), IsEmpty());
+      entry_count += list_serving_regions(user).size();
+    }
+    max_entry_count = std::max(max_entry_count, entry_count);
+  }
+  EXPECT_GT(max_entry_count, 0);
+  for (const std::uint32_t user : deleted_users) EXPECT_THAT(list_serving_regions(user), IsEmpty());
+}
+
+// See journal/bugs/recovered-region-regains-minimums.md.
+TEST_F(ReconciliationTest, KnownIssueSecondEntryStaysWhileAHigherMinimumAwaitsASignal) {
+  const std::uint32_t user = admit_terminal(west);
+  const auto backup = back_up_nodes(list_replicas(get_region(west)));
+  change_terminal(user, {make_move(east)});
+  run_for(5s);
+  change_terminal(user, {make_move(uncovered), make_request(300'000)});
+  restore_nodes(backup);
+  for (const auto& [replica, disk] : backup) raise_replica_term(get_node(replica), 1000);
+  run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_serving_regions(user).size(), 1), "list_serving_regions");
+  change_terminal(user, {make_move(east)});
+  run_for(10s);
+  EXPECT_THAT(list_serving_regions(user), ElementsAre(get_region(east)));
 }
 
 /// The parameter states whether the host repeats its request because of a restart.
