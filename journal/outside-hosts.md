@@ -53,7 +53,7 @@ The program follows a [takeover](../docs/machines.md#takeover) by itself. `skyle
 | Ranks | Puts in its copy's token, entry epoch and weight |
 | Position | Puts in that of the API, and removes claims at nodes that are out of view |
 | Link limit and minimum | [Releases or reduces](#floors-across-nodes) what exceeds them |
-| Channel | Limits the loss to its copy's, and the CQI of a claim to two steps below its copy's |
+| Channel | Limits the loss to its copy's, plus 4 dB for best effort, and the CQI of a claim to two steps below its copy's |
 | Demand | Limits it, and the cap of a claim, to the maximum rate |
 | Rate | Passes 5,000 datagrams per second, after a burst of 2,000 |
 

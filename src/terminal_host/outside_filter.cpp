@@ -17,6 +17,24 @@ constexpr Duration max_claim_delay = epoch_duration;
 constexpr std::size_t max_message_bytes = max_payload_bytes - 16;
 /// A claim may be as far below the modelled channel as a plan with the default fade margin.
 constexpr int max_claim_margin_cqi_steps = 2;
+/// A minimum claims its own floor with that margin. Best effort follows the plan, so it may state
+/// it.
+constexpr float max_best_effort_margin_db = 4;
+
+void limit_losses(const terminal::Terminal& terminal, const terminal::Observation& observation,
+                  TerminalReport& report) {
+  const float margin_db =
+      terminal.admission.terms.min_rate_bps == 0 ? max_best_effort_margin_db : 0;
+  // A loss that has fallen is reported with a delay.
+  report.satellite_loss_db = std::min(
+      report.satellite_loss_db,
+      margin_db + std::max(observation.satellite_loss_db, terminal.report.satellite_loss_db));
+  report.cell_loss_db =
+      std::min(report.cell_loss_db,
+               margin_db + std::max(observation.cell_loss_db, terminal.report.cell_loss_db));
+  report.uplink_loss.steps =
+      std::min(report.uplink_loss.steps, UplinkLoss::from_db(observation.uplink_loss_db).steps);
+}
 
 }  // namespace
 
@@ -76,14 +94,7 @@ bool OutsideFilter::filter_uplink(const wire::Uplink& uplink, Time now, wire::Up
     report.lat_deg = static_cast<float>(position.lat_deg);
     report.lon_deg = static_cast<float>(position.lon_deg);
     report.moving = observation.moving;
-    // A loss that has fallen is reported with a delay.
-    report.satellite_loss_db =
-        std::min(report.satellite_loss_db,
-                 std::max(observation.satellite_loss_db, terminal->report.satellite_loss_db));
-    report.cell_loss_db = std::min(
-        report.cell_loss_db, std::max(observation.cell_loss_db, terminal->report.cell_loss_db));
-    report.uplink_loss.steps =
-        std::min(report.uplink_loss.steps, UplinkLoss::from_db(observation.uplink_loss_db).steps);
+    limit_losses(*terminal, observation, report);
     report.demand_bps = terminal->admission.terms.limit_rate(report.demand_bps);
     report.lost_nodes.clear();
     for (const terminal::LostNode& lost : terminal->lost_nodes)

@@ -407,6 +407,12 @@ TEST_F(OutsideRelayTest, StatedLossIsAtMostTheModelledOne) {
   EXPECT_EQ(relayed.uplink_loss.to_db(), 0);
 }
 
+TEST_F(OutsideRelayTest, BestEffortMayStateAMarginOfFourDecibels) {
+  group.assign_decision(RegionId{0}, {.user = user, .sequence = 3});
+  EXPECT_EQ(relay_report({.user = user, .satellite_loss_db = 3}).satellite_loss_db, 3);
+  EXPECT_EQ(relay_report({.user = user, .satellite_loss_db = 10}).satellite_loss_db, 4);
+}
+
 TEST_F(OutsideRelayTest, ChangedAndReplayedDatagramsAreRejected) {
   const std::string bytes = seal_message(node_channel, make_claim(claim).SerializeAsString());
   for (std::size_t index = 0; index < bytes.size(); ++index) {
