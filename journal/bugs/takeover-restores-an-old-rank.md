@@ -12,7 +12,7 @@ An instance that had not served a terminal guessed its past. Now the rank follow
 the previous change to `entry_epoch`, and stores the epoch of the change. Every start of a host computes the rest with [the same functions](../../src/customer/entry_epochs.hpp).
 The registry also took a new itinerary for a move from the start of the old one, which dated an entry that had not happened.
 
-`EntryEpochsTest` shows the cases.
+`EntryEpochsTest` shows the cases, and `BookingTest.HostWithoutItsCache*` the first two through a host.
 
 An exit is found by bisection between the waypoints of both itineraries. A terminal that was within a booking only between two of those can keep its rank at a takeover.
 Rows have two new fields, which an earlier release ignores. In one of its rows, the whole itinerary and every removed booking count.

@@ -239,5 +239,40 @@ TEST_F(BookingTest, HostWithoutItsCacheKeepsTheRanksOfTerminalsAfterTheirItinera
   EXPECT_EQ(list_rank_epochs(), expected_epochs);
 }
 
+TEST_F(BookingTest, HostWithoutItsCacheKeepsTheRankOfAReturnedFerry) {
+  const std::uint32_t ferry = admit_ships(1).front();
+  const Epoch start = get_current_epoch() + 10;
+  wire::TerminalChange change = make_move(sea);
+  *change.mutable_itinerary() =
+      customer::encode_itinerary(std::vector<Waypoint>{{start, to_position(sea)},
+                                                       {start + 120, to_position({0, 41.5})},
+                                                       {start + 240, to_position(sea)}},
+                                 10, 0);
+  change_terminal(ferry, {change});
+  run_for(32s);
+  const Epoch return_epoch = get_rank_epoch(ferry);
+  EXPECT_GT(return_epoch, start + 120);
+  restore_nodes({{customer_host, {}}});
+  run_for(3s);
+  EXPECT_EQ(get_rank_epoch(ferry), return_epoch);
+  // The row keeps the return when its itinerary ends.
+  move_users({ferry}, sea);
+  restore_nodes({{customer_host, {}}});
+  run_for(3s);
+  EXPECT_EQ(get_rank_epoch(ferry), return_epoch);
+}
+
+TEST_F(BookingTest, HostWithoutItsCacheLowersOnlyTheRankOfAShipThatLeftItsBooking) {
+  const Users ships = admit_ships(2);
+  const Epoch admission_epoch = get_rank_epoch(ships[1]);
+  const wire::Booking call = book_terminal(ships[0], make_itinerary(sea, sea, 0s, 4s));
+  book_terminal(ships[1], make_itinerary(port, port, 0s, 60s));
+  run_for(6s);
+  restore_nodes({{customer_host, {}}});
+  run_for(3s);
+  EXPECT_EQ(get_rank_epoch(ships[0]), customer::get_epochs(call.itinerary()).end);
+  EXPECT_EQ(get_rank_epoch(ships[1]), admission_epoch);
+}
+
 }  // namespace
 }  // namespace skylease
