@@ -188,12 +188,12 @@ class SpecificationSearchTest : public testing::TestWithParam<int> {
     }
   }
 
-  /// All machines place a node on the same one, so that none runs twice or nowhere.
-  void check_placement() const {
+  /// All machines always place a node on the same one, so that none runs twice or nowhere.
+  void check_placement() {
     for (const VirtualMachine& machine : machines) {
       for (const NodeAddress node : list_all_nodes(machine.network)) {
-        ASSERT_EQ(find_node_host(machine.scenario, machine.network, node),
-                  cluster.get_newest().get_host_index(node))
+        const std::size_t host_index = find_node_host(machine.scenario, machine.network, node);
+        ASSERT_EQ(host_index, host_indexes.try_emplace(node, host_index).first->second)
             << get_node_name(machine.network, node);
       }
     }
@@ -308,6 +308,7 @@ class SpecificationSearchTest : public testing::TestWithParam<int> {
   std::deque<Command> commands;
   std::map<std::size_t, Time> repairs;  ///< By machine.
   std::map<std::pair<PartKind, std::uint64_t>, std::string> values;
+  std::map<NodeAddress, std::size_t> host_indexes;
   std::size_t checked_change_count = 0;
 };
 
@@ -380,6 +381,12 @@ class OverlappingCommandSearchTest : public SpecificationSearchTest {
 TEST_P(OverlappingCommandSearchTest, PairsOfCommandsPlaceEachNodeOnce) {
   run_search([this] {
     for (int count = 0; count < 2; ++count) start_command(random.draw_index(machines.size()));
+    // This pair conflicts in the placement of the new cell.
+    VirtualMachine& first = machines[random.draw_index(machines.size())];
+    VirtualMachine& second = machines[random.draw_index(machines.size())];
+    if (!first.client || !second.client) return;
+    start_host_change(first);
+    start_apply(second);
   });
 }
 
