@@ -368,6 +368,9 @@ class Allocator {
   /// the standbys of a tile over the access nodes that stay in view for long.
   float rank_standby(const Candidate& candidate, bool reserves) const {
     if (!candidate.responsive && (!candidate.link || tentative_)) return 0;
+    // A standby must not keep a node from draining.
+    if (nodes_[to_index(candidate.node)].draining && !tentative_ && !result_.links.empty())
+      return 0;
     float weight = get_standby_weight(candidate.visible_epochs);
     if (reserves) weight *= get_floor_weight(candidate);
     // For small values a uniform variate approximates an exponential one, whose minimum samples

@@ -59,6 +59,19 @@ TEST_P(PlannerTest, DrainsTheLeaseOfAMovingUserThatCannotReportToANewLeader) {
   EXPECT_FALSE(find_nodes(0).contains(node));
 }
 
+TEST_P(PlannerTest, KeepsNoStandbyOnADrainingNodeBesideTheOnlyOtherNode) {
+  add_user(0, 256'000);
+  add_user(1, 0);
+  run_epoch();
+  const AccessNodeId remaining = *find_nodes(0).rbegin();
+  for (std::uint32_t index = 0; index < network.get_access_node_count(); ++index)
+    planner->set_draining(to_id<AccessNodeId>(index), index != to_index(remaining));
+  for (int count = 0; count < 40; ++count) run_epoch();
+  EXPECT_THAT(find_nodes(0), ElementsAre(remaining));
+  EXPECT_GE(get_floor_rate_bps(0), 256'000);
+  EXPECT_THAT(find_nodes(1), ElementsAre(remaining));
+}
+
 TEST_P(PlannerTest, KeepsTheOldLinkUntilTheNewOneIsConfirmed) {
   add_user(0, 256'000);
   run_epoch();
