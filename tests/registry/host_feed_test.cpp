@@ -114,6 +114,7 @@ class HostFeedTest : public testing::Test {
     for (int booking_index = 0; booking_index < customer::max_bookings_per_terminal;
          ++booking_index) {
       std::vector<Waypoint> waypoints;
+      waypoints.reserve(customer::max_waypoint_count);
       for (int index = 0; index < customer::max_waypoint_count; ++index) {
         waypoints.push_back({get_epoch(1h + booking_index * 80h + index * 4000s),
                              to_position({0.1 * (index % 2), 10 + 1.2 * (index % 2)})});
