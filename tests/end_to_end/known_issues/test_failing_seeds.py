@@ -8,7 +8,7 @@ SEEDS = [("no-fault", 9100001), ("low-limits", 3866), ("uplink-single", 46), ("u
          *(("single", seed) for seed in (5500053, 9100066, 9100108, 9400809, 9700686, 9800023)),
          *(("several", seed) for seed in (5238, 4100364, 5500007, 9400457, 9700517, 9800254))]
 SEEDS += [("backhaul", 13000657), ("payloads", 13000726), ("payloads", 13000909),
-          ("uplink", 13000695),
+          ("uplink", 13000695), ("contracts", 20052),
           *(("no-fault", seed) for seed in (13000158, 13000283, 13000572)),
           *(("single", seed) for seed in (12000018, 12000037, 13000120)),
           *(("several", seed) for seed in (12000226, 12000278, 13000022, 13000089, 13000225,
