@@ -46,6 +46,11 @@ Minimums that fill a beam or feeder link are charged 99.4% of it, so that the sa
 | 1 Mbit/s, receive gains of -9 and -12 dB | 963 and 483: unchanged | 1,324: unchanged; 677 to 678 |
 | 1 Mbit/s, -15 dB | 316 to 229 | 439 to 343 |
 
+Ordinary contracts are unaffected. `capacity` gave the same figure before and after for the `towns` of `zanthe` (760,942) and for 15 smaller scenarios, and three simulations with rain admitted the same numbers.
+For `zanthe` it took 43 instead of 41 core-seconds, and 341 instead of 300 MB.
+
+In the first run on 150 fresh seeds each of the search classes `contracts` and `contracts-single`, only seed 20052 failed, in both: a minimum of 204 Mbit/s was suspended for one epoch, 1.2 s into the run. That was not traced.
+
 ## Limits
 
 - Bookings are tested against the restrictions of open-ended minimums, but enter no second ledger. Several bookings of weak terminals can therefore still share satellites that they cannot receive.
