@@ -28,6 +28,9 @@ class SpecificationSearchTest : public testing::TestWithParam<int> {
   struct Command {
     std::function<bool(const Scenario&)> is_applied;
     ProposalResult result = ProposalResult::unknown;
+    PartKind kind{};
+    std::string value;
+    std::uint64_t newest_read_version = 0;
   };
 
   explicit SpecificationSearchTest(bool has_joined_host = false)
@@ -41,7 +44,12 @@ class SpecificationSearchTest : public testing::TestWithParam<int> {
   void propose_value(VirtualMachine& machine, PartKind kind, std::string value,
                      std::function<bool(const Scenario&)> is_applied) {
     const Versions base = get_base_versions(machine.scenario);
-    Command& command = commands.emplace_back(Command{std::move(is_applied)});
+    Command& command = commands.emplace_back(
+        Command{.is_applied = std::move(is_applied),
+                .kind = kind,
+                .value = value,
+                .newest_read_version =
+                    std::max(machine.scenario.network_version, machine.scenario.layout_version)});
     machine.client->propose_value({random.draw_bits(), kind, std::move(value), base,
                                    cluster.get_time() + draw_duration(0.3, 5),
                                    [&command](ProposalResult result) { command.result = result; }});
@@ -388,6 +396,20 @@ TEST_P(OverlappingCommandSearchTest, PairsOfCommandsPlaceEachNodeOnce) {
     start_host_change(first);
     start_apply(second);
   });
+  // All parts get their versions from one counter.
+  std::map<std::uint64_t, std::pair<PartKind, std::string>> commits;
+  for (const auto& [key, value] : values) {
+    if (key.first != keys_part && key.second >= first_committed_version)
+      commits[key.second] = {key.first, value};
+  }
+  for (const Command& command : commands) {
+    const auto is_own = [&](const auto& commit) {
+      return commit.second.first == command.kind && commit.second.second == command.value;
+    };
+    if (std::ranges::none_of(commits, is_own)) continue;
+    const auto next = commits.upper_bound(command.newest_read_version);
+    EXPECT_TRUE(next != commits.end() && is_own(*next)) << "a change has skipped another one";
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OverlappingCommandSearchTest, list_search_seeds(),
