@@ -25,7 +25,7 @@ That machine merged its own value at once, started the cells by the old layout, 
 | `[[changes]]`, `--customer-hosts`, `drain`, `restart`, `replace`, `recover` | They propose nothing | | | |
 
 **Tests.** `OverlappingCommandSearchTest` starts pairs of `apply`, join, `retire-host`, `move`, `split` and the replacement of a machine's disks in the same instant. All searches of the specification now compare
-each node's machine among all caches. The mutation `network_depends_on_layout` restores the old condition. `test_concurrent_commands.py` has `test_concurrent_network_changes_all_take_effect` and
+each node's machine among all caches. The mutation `network_depends_on_layout` restores the old condition. The placement showed that in only 2 of 12 seeds, so the search also requires that no commit lies between a change and the parts that it read, which shows it in all 12. `test_concurrent_commands.py` has `test_concurrent_network_changes_all_take_effect` and
 `test_launcher_follows_a_layout_that_moves_added_nodes`, which fail on the old program.
 
 **Cost.** A conflict repeats the forecast. After a recovery that imports such a layout, each machine that had placed the nodes otherwise restarts its nodes, and until then a node can run twice.
