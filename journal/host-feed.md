@@ -35,6 +35,7 @@ Three launchers on six shared cores, 20 to 80 ms, 50,000 customers on one host, 
 | Links at that customer's new position | Over 30 s | 0.2 s |
 | Outage when the machine returns at once with an empty disk, without load | 7.3 s | 2.0 s |
 
+With writers that offered 60,000 changes per second on five cores, 23,500 per second were confirmed across the kill, and the recorded outage was also 2.0 s.
 `HostFeedTest` keeps 20,000 changes in flight, which is more than the cluster accepts.
 
 ## Every message with a variable size

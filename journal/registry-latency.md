@@ -18,6 +18,7 @@ counted: after the commit, the agent asked the customer's host for its links, an
 | The slowest write | 2.42 to 2.50 s | 1.81 to 1.92 s |
 
 One run before the change ended because a listing on the resumed machine had an old value. The script then ignored `is_stale`, which is the likely cause; it was not confirmed.
+A later attempt did not reproduce it: 40 listings that waited in a paused machine, across four takeovers and confirmed renames, were all current.
 It now waits for a current listing, and nine faults passed.
 
 ## Throughput
