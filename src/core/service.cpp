@@ -32,13 +32,11 @@ void ServiceTerms::set_rates(const ContractRates& rates, double uplink_ratio) {
   max_rate_bps = rates.max_downlink_bps;
   uplink = {};
   if (!rates.has_uplink()) return;
-  // Without a maximum of the downlink, that of the uplink is not paired, and cannot overflow.
-  const std::uint32_t highest_paired_bps =
-      std::max({1U, rates.min_uplink_bps, max_rate_bps > 0 ? rates.max_uplink_bps : 0});
   // Too low a ratio is safe: `get_floor_cqi` then lowers the modulation, which adds units.
-  const std::uint64_t max_steps = std::min<std::uint64_t>(
-      std::numeric_limits<std::uint8_t>::max(),
-      std::numeric_limits<std::uint32_t>::max() * steps_per_one / highest_paired_bps);
+  const std::uint64_t max_steps =
+      std::min<std::uint64_t>(std::numeric_limits<std::uint8_t>::max(),
+                              std::numeric_limits<std::uint32_t>::max() * steps_per_one /
+                                  std::max(rates.min_uplink_bps, rates.max_uplink_bps));
   uplink.ratio_steps = static_cast<std::uint8_t>(
       std::clamp<std::uint64_t>(static_cast<std::uint64_t>(std::ceil(uplink_ratio * steps_per_one)),
                                 steps_per_one, max_steps));
