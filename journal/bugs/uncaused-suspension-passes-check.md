@@ -21,3 +21,10 @@ strong only in the window of the admissions. The Python checker lacks the counte
 
 **Tests.** `SuspensionTest` plants each cause, and a suspension just outside it. The older planted shortages have no cause, so their fixture leaves this counter out.
 The search classes `contracts` and `contracts-single` draw the contracts that the other classes rarely have.
+
+**First run on fresh seeds**, at 9f98af55, after the fixes of admission control. None of the failures is traced, and each is in `known_issues/test_failing_seeds.py`.
+
+| Class and first seed | Runs | Refused a minimum | Failed |
+|---|---|---|---|
+| `contracts`, 16000000 | 840 | 830 | 2: `uncaused_suspension`, first for one epoch |
+| `contracts-single`, 17000000 | 840 | 833 | 7: 4 `displaced_minimum`, 2 `suspended_after_failure`, and 1 `uncaused_suspension` of two epochs |

@@ -13,6 +13,8 @@ SEEDS += [("backhaul", 13000657), ("payloads", 13000726), ("payloads", 13000909)
           *(("single", seed) for seed in (12000018, 12000037, 13000120)),
           *(("several", seed) for seed in (12000226, 12000278, 13000022, 13000089, 13000225,
                                            13000235, 13000384, 13000403, 13000489))]
+SEEDS += [("contracts", 16000471), ("contracts", 16000692),
+          *(("contracts-single", 17000000 + offset) for offset in (38, 45, 54, 283, 323, 388, 808))]
 
 
 @mark_known_issue("a stored failure; any change of timing can hide it without fixing it")
