@@ -36,7 +36,7 @@ TEST_F(LoweredMinimumsTest, NoLowerMinimumIsChargedMore) {
     const std::vector units(cost.satellite_units.begin(), cost.satellite_units.end());
     const UserCost lowered_cost = costs.get_user_cost(lowered);
     ASSERT_LE(lowered_cost.cell_units, cost.cell_units) << index;
-    for (int bin = cost.min_bin; bin < snr_bin_count; ++bin)
+    for (int bin = cost.limit.min_bin; bin < snr_bin_count; ++bin)
       ASSERT_LE(lowered_cost.satellite_units[bin], units[bin]) << index << " " << bin;
   }
 }
