@@ -1,13 +1,15 @@
-"""Metrics and `status` show a better state than the real one."""
+"""Metrics, `status` and /v1/capacity show a better state than the real one."""
 
 import os
 import signal
 import time
 
-from customer_cluster import admit_customers, connect_client, wait_for_more_service
-from expected_failure import assert_promise, mark_known_issue
-from lasting_cluster import SUBNET, open_machines, start_hosts, write_scenario
-from process_cluster import find_node_processes
+from customer_cluster import (
+    admit_customers, connect_client, create_customers, wait_for_more_service,
+)
+from expected_failure import assert_promise, mark_known_issue, poll_condition, require_precondition
+from lasting_cluster import SUBNET, USER_COUNT, open_machines, start_hosts, write_scenario
+from process_cluster import find_node_processes, wait_until
 from ring_cluster import NO_SPLITS, read_samples, run_for, start_ring
 
 
@@ -60,3 +62,28 @@ def test_status_is_not_serving_without_terminal_hosts(program, tmp_path):
         run_for(machines["a"], 10)
         status = machines["a"].get_status()
         assert_promise(not status["serving"], status["users"])
+
+
+@mark_known_issue("after a batch of deletions, /v1/capacity understates the remaining minimums")
+def test_used_share_returns_to_its_value_after_deletions(program, tmp_path):
+    def get_used_share():
+        areas = client.transport.send_request("GET", "/v1/capacity")["areas"]
+        return max((area["used_share"] for area in areas), default=0)
+
+    population = ('[[populations]]\nname = "wide"\ncount = 300\nmin_rate_kbps = 400\n'
+                  "area = { lat_deg = 0, lon_deg = 10, radius_km = 300 }\n")
+    with start_ring(program, tmp_path, suffix=population) as (cluster, _):
+        client = connect_client(cluster)
+        wait_until(lambda: cluster.count_acknowledged_users() == USER_COUNT + 300)
+        run_for(cluster, 2)
+        initial_share = get_used_share()
+        users = create_customers(client, 150, lon_deg=10.2, admission={"min_rate_bps": 20_000_000})
+        for _ in range(5):
+            run_for(cluster, 4)
+            peak_share = get_used_share()
+        require_precondition(peak_share > 0.9, f"no area is full: used_share = {peak_share}")
+        client.delete_terminals(users)
+        require_precondition(poll_condition(lambda: get_used_share() < 2 * initial_share, 60),
+                             "the deletions have not taken effect")
+        share = get_used_share()
+        assert_promise(share > 0.75 * initial_share, f"used_share: {initial_share}, then {share}")
