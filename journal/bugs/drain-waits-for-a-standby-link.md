@@ -6,6 +6,6 @@
 
 **Fix.** A draining node takes no standby of a user that has another link.
 
-**Test.** `KeepsNoStandbyOnADrainingNodeBesideTheOnlyOtherNode`.
+**Tests.** `KeepsNoStandbyOnADrainingNodeBesideTheOnlyOtherNode` and `test_node_with_one_alternative_is_drained`.
 
 **Cost.** Such users have one link until the drain ends, as they would while the node is stopped.

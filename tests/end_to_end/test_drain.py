@@ -95,3 +95,18 @@ def test_interrupted_restart_leaves_no_drain(program, tmp_path):
             cluster.kill_launcher()
             assert command.wait() == 3  # It is no refusal.
         assert cluster.start_cluster()["nodes_draining"] == ["satellite:40"]
+
+
+def test_node_with_one_alternative_is_drained(program, tmp_path):
+    scenario = write_scenario(tmp_path)
+    cells = ('{ name = "p", lat_deg = 60, lon_deg = 10 }, '
+             '{ name = "q", lat_deg = 60, lon_deg = 10.05 }')
+    scenario.write_text(
+        scenario.read_text().replace("ground_cells = [", f"ground_cells = [{cells}, "))
+    with Cluster(program, tmp_path / "state", scenario) as cluster:
+        cluster.start_cluster()
+        client = cluster.connect_client()
+        terminal = client.create_terminal(60, 10)
+        client.update_terminals([{"user": terminal.user, "admission": {"min_rate_bps": 128_000}}])
+        wait_until(lambda: len(terminal.get_state().links) == 2)
+        assert cluster.run_command("drain", "cell:p")["drained"] == ["cell:p"]
