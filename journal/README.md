@@ -40,6 +40,9 @@ Where one has a section "The resulting design", that section states today's rule
 - [admission-control](admission-control.md): The forecast of capacity.
 - [forecast-horizon](forecast-horizon.md): It looks 24 hours ahead.
 - [contended-areas](contended-areas.md): Its accuracy in full areas.
+- [restricted-minimums](restricted-minimums.md): Weak terminals and single links can use only some of the capacity.
+- [room-for-large-floors](room-for-large-floors.md): The planner reserves room on beams for large floors.
+- [lowered-minimums](lowered-minimums.md): A minimum is charged the largest floor of any lower one.
 - [admission-in-rain](admission-in-rain.md): It charges reported rain.
 - [forecast-backhaul](forecast-backhaul.md): It counts feeders and gateways.
 - [one-forecast](one-forecast.md): One forecast covers all minimums.
@@ -51,6 +54,7 @@ Where one has a section "The resulting design", that section states today's rule
 - [admission-throughput](admission-throughput.md): Admissions per second in one region.
 - [service-classes](service-classes.md): Priorities, weights and changes of a contract.
 - [bookings](bookings.md): Quotes and bookings along an itinerary.
+- [quote-slices](quote-slices.md): Quotes and bookings run in slices behind admissions.
 - [capacity-command](capacity-command.md): `capacity` runs the cluster's own admission control.
 
 ## Replication, fencing and clocks
@@ -67,6 +71,9 @@ Where one has a section "The resulting design", that section states today's rule
 - [registry-customers](registry-customers.md): One Raft group owns all customers.
 - [registry-operations](registry-operations.md): Running, moving and creating the registry.
 - [registry-latency](registry-latency.md): The latency of its writes and reads.
+- [registry-deadlines](registry-deadlines.md): Deadlines of changes, and the clock that expires keys and bookings.
+- [host-feed](host-feed.md): The feed of rows is bounded in lag and bytes.
+- [lost-rows](lost-rows.md): A recovered registry imports the rows that hosts still have.
 - [registry-models](registry-models.md): Its Spin models.
 - [specification](specification.md): It also owns the network, the layout and the key phase.
 - [takeover](takeover.md): Standbys take over customer hosts.
@@ -128,6 +135,7 @@ Where one has a section "The resulting design", that section states today's rule
 
 - [checker](checker.md): The history format and the checker.
 - [stricter-checker](stricter-checker.md): Short gaps and displacements count too.
+- [checker-exemptions](checker-exemptions.md): Which exemptions the promises allow.
 - [checker-memory](checker-memory.md): Its memory does not grow with the run.
 - [independent-check](independent-check.md): A second checker reads only exported tables.
 - [simulator](simulator.md): One fault model for processes and virtual time.
@@ -146,6 +154,7 @@ Where one has a section "The resulting design", that section states today's rule
 - [reviews-one-cluster-and-backhaul](reviews-one-cluster-and-backhaul.md): The same for takeover and backhaul.
 - [reviews-scale-uplink-and-bookings](reviews-scale-uplink-and-bookings.md): The same for scale, uplink and bookings.
 - [reviews-final-changes](reviews-final-changes.md): The same for unity builds, gateway leases, the antenna model and the constellation scenarios.
+- [reviews-admission-and-durability](reviews-admission-and-durability.md): The same for admission, backups and deadlines.
 
 ## Measurements
 

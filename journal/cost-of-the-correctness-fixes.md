@@ -97,3 +97,18 @@ Two traced runs waited over 1,600 s for their host. In each, the one user that w
 | Customers: durable; all admitted | 2.9 to 3.0 s; 4.2 to 4.3 s | 7.1 to 7.7 s; 8.3 to 9.0 s |
 
 Seed 7303 was also the invalid run of e7c9cfa, and has never been invalid at 918e892. The cause was not traced, so a regression is not ruled out.
+
+## The fixes of durability, admission and bookings
+
+`zanthe-faults` on an idle 32-core AMD EPYC, timed alternately with seeds 81501, 81502 and 81503. Both commits admitted the same users and minimums.
+
+| Measure | `040e38ba` | `e18500a3` |
+|---|---|---|
+| Violations | 0; 0; 24 | 0; 0; 0 |
+| Lost epochs per million | 9.96; 9.17; 22.09 | 9.97; 9.03; 9.83 |
+| Traffic, Gbit/s | 401.6; 402.2; 393.5 | 402.0; 402.1; 401.8 |
+| Cores | 10.7; 9.5; 13.3 | 10.0; 9.8; 9.3 |
+| Memory, MiB | 6,182; 6,134; 6,150 | 6,337; 6,316; 6,281 |
+
+The third run of `040e38ba` is invalid by lag: its virtual CPUs waited 795 s for the host's, against 2 to 103 s in the others. The only clear cost is 130 to 180 MiB, which matches the
+[position-independent node program](bugs/node-program-without-randomization.md) and the [larger forecast](restricted-minimums.md).
