@@ -13,6 +13,8 @@ The review is by reading: it built and ran nothing. No file in `scenarios`, `ben
 | `may_have_raised_minimum` accepts a lower rank after a higher uplink minimum | The product's new rule requires it. But no planted history tests either side of the wider rule | Plant a lower rank after a higher, an equal and a lower uplink minimum. Only the first may pass |
 | `LostRowTest` replaces `UserWhoseRowWasLostStaysServedAndCanBeDeleted` | The row is now imported, so the old expectation was wrong. But neither of its two replacements asserts that the user still has units after the rollback | Expect `has_units(user)` in the test of the imported customer |
 
+All but the third were repaired afterwards as proposed, by another model. For `undated_crash`, only the grants of minimums and first units count as evidence. `count_violations` still omits the new counter.
+
 ## Accepted, with a remaining gap
 
 | Change | Why the old check was wrong | What can now pass |

@@ -130,6 +130,22 @@ TEST_F(DecisionTest, OnlyAHigherMinimumLowersTheRankOfAFixedUser) {
   EXPECT_EQ(count_violations(), Counts{});
 }
 
+TEST_F(DecisionTest, OnlyAHigherUplinkMinimumLowersTheRankBesideAnEqualPairedRate) {
+  admit_user(0, min_rate_bps);
+  admissions.back().admission_epoch = 9;
+  for (AdmissionRecord& row : admissions) row.rates = {min_rate_bps, 0, 2000, 0};
+  add_grant(0, cell_a, {10, end_epoch});
+  add_event(0, 9800ms, request, 2);
+  add_event(0, 10s, admitted, 2);
+  admissions.back().admission_epoch = 99;
+  for (const std::uint32_t uplink_bps : {1999, 2000, 2001}) {
+    for (AdmissionRecord& row : admissions) {
+      if (row.sequence == 2) row.rates = {min_rate_bps, 0, uplink_bps, 0};
+    }
+    EXPECT_EQ(count_violations().contains("lost_admission"), uplink_bps <= 2000) << uplink_bps;
+  }
+}
+
 class CellExitTest : public DecisionTest {
  protected:
   /// The rank of user 0 falls at 10 s.

@@ -134,6 +134,16 @@ TEST_F(PartialHistoryTest, GrantCanExpireWithinTheExtendedMapTimeoutOfAnUndatedC
   EXPECT_THAT(check_after_crash().text, HasSubstr("displaced_minimum at 10.300 s"));
 }
 
+TEST_F(PartialHistoryTest, GrantOfAnotherUserDatesTheCrash) {
+  plant_cell_kill(min_rate_bps, 115);
+  links.front().end = 10'300ms + extended_map_timeout;
+  admit_user(1, min_rate_bps);
+  links.back().end = links.front().end;
+  links.back().end_reason = LinkEndReason::map_timeout;
+  add_grant(1, cell_a, {10, 115}, min_rate_units);
+  EXPECT_THAT(check_after_crash().text, HasSubstr("displaced_minimum at 10.300 s, user 0"));
+}
+
 TEST_F(PartialHistoryTest, WithdrawalBeforeAnUndatedCrashIsADisplacement) {
   plant_cell_kill(min_rate_bps, 115);
   links.front().end = 10'060ms + extended_map_timeout;

@@ -53,6 +53,7 @@ TEST_F(LostRowTest, ImportedCustomerKeepsItsNameAndMinimumAndCanBeChanged) {
   EXPECT_EQ(snapshot.name(), "ferry");
   EXPECT_EQ(snapshot.state(), "admitted");
   EXPECT_EQ(snapshot.terms().min_rate_bps(), 50'000);
+  EXPECT_TRUE(std::ranges::any_of(snapshot.links(), &wire::LinkSnapshot::unit_counts_size));
   EXPECT_EQ(count_users_without_row(), 0);
   EXPECT_GT(create_terminal(west), user);
   expect_deletion_to_end_service(user);

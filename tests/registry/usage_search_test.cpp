@@ -372,20 +372,33 @@ TEST_P(UsageUnderOneSatelliteTest, KnownIssueBytesExceedTheTolerance) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UsageUnderOneSatelliteTest, testing::Values(1));
 
-class UsageAcrossTakeoversTest : public UsageSearchTest {};
+class UsageAcrossTakeoversTest : public UsageSearchTest {
+ protected:
+  void compare_records_across_drains() {
+    run_workload(7s, [this] {
+      cluster.inject_fault({.action = FaultAction::drain, .duration = 2s}, draw_machine_nodes());
+    });
+    compare_users(
+        [this](const auto& usage, const auto& expected) { expect_agreement(usage, expected); });
+  }
+};
 
-// See `find_ambiguous_epochs`.
-TEST_P(UsageAcrossTakeoversTest, KnownIssueChangeBeforeATakeoverMisplacesSeveralEpochs) {
-  run_workload(7s, [this] {
-    cluster.inject_fault({.action = FaultAction::drain, .duration = 2s}, draw_machine_nodes());
-  });
-  compare_users(
-      [this](const auto& usage, const auto& expected) { expect_agreement(usage, expected); });
-  if (max_error_epochs <= 1) GTEST_SKIP() << "no change of this run falls just before a takeover";
+TEST_P(UsageAcrossTakeoversTest, OutagesAreMisplacedByAtMostOneEpoch) {
+  compare_records_across_drains();
+  EXPECT_LE(max_error_epochs, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UsageAcrossTakeoversTest, testing::Values(0));
+
+/// Its seed has a change just before a takeover. See `find_ambiguous_epochs`.
+class UsageBeforeATakeoverTest : public UsageAcrossTakeoversTest {};
+
+TEST_P(UsageBeforeATakeoverTest, KnownIssueChangeMisplacesSeveralEpochs) {
+  compare_records_across_drains();
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_error_epochs, 1), "max_error_epochs");
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, UsageAcrossTakeoversTest, testing::Values(5));
+INSTANTIATE_TEST_SUITE_P(Seeds, UsageBeforeATakeoverTest, testing::Values(5));
 
 }  // namespace
 }  // namespace skylease

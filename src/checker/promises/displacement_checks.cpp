@@ -153,6 +153,9 @@ class DisplacementCheck {
   void check_preemption(const Displacement& displacement, ViolationLog& log) {
     std::vector<std::string> parts;
     for (const LostBeam& lost : displacement.lost_beams) {
+      if (lost.cause == OutageCause::missed_grant_map &&
+          precedes_undated_crash(context_, held_units_, lost.beam.node, displacement.epochs.start))
+        return log.add_exemption(Exemption::undated_crash);
       const Occupancy occupancy =
           find_occupancy(displacement, lost.beam, get_reuse_epochs(displacement));
       if (displacement.has_notice && occupancy.unit_count + lost.unit_count > units_per_beam) {

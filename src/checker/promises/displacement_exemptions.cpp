@@ -39,16 +39,6 @@ bool is_taken_over(const UserTimeline& user, Epoch epoch) {
       });
 }
 
-/// The crash of a node without history is dated by the normal timeout of its links, so it can have
-/// been earlier by the rest of the extended one.
-bool precedes_undated_crash(const RunContext& context, AccessNodeId node, Epoch epoch) {
-  const std::optional<TimeSpan> dead =
-      context.connectivity.get_fault_times(to_address(node), "kill")
-          .find_next_span(get_epoch_start(epoch));
-  return dead && dead->start - get_epoch_start(epoch) <= extended_map_timeout - map_timeout &&
-         find_unrecorded_times(context, node).contains(dead->start);
-}
-
 /// Whether `node` or the user's host recorded a lag that can have delayed the maps for `epoch`.
 bool has_recorded_lag(const UserTimeline& user, AccessNodeId node, Epoch epoch) {
   const RunSummary& summary = user.context.history.summary;
@@ -127,6 +117,21 @@ bool has_replacement_failed(const UserTimeline& user, const LostBeam& lost, Epoc
 
 }  // namespace
 
+bool precedes_undated_crash(const RunContext& context, const HeldUnitStore& held_units,
+                            AccessNodeId node, Epoch epoch) {
+  const std::optional<TimeSpan> dead =
+      context.connectivity.get_fault_times(to_address(node), "kill")
+          .find_next_span(get_epoch_start(epoch));
+  if (!dead || dead->start - get_epoch_start(epoch) > extended_map_timeout - map_timeout ||
+      !find_unrecorded_times(context, node).contains(dead->start))
+    return false;
+  return std::ranges::none_of(list_window_keys(held_units, node), [&](PartitionKey key) {
+    return std::ranges::any_of(held_units.read_rows(key), [&](const HeldUnits& row) {
+      return row.epochs.contains(get_epoch(dead->start));
+    });
+  });
+}
+
 std::optional<Exemption> find_displacement_exemption(const UserTimeline& user,
                                                      const Displacement& displacement) {
   const Epoch epoch = displacement.epochs.start;
@@ -135,8 +140,6 @@ std::optional<Exemption> find_displacement_exemption(const UserTimeline& user,
     const bool is_map_late = lost.cause == OutageCause::missed_grant_map;
     if (is_map_late && has_map_fault(user, lost.beam.node, epoch)) return Exemption::delayed_map;
     if (is_map_late && is_taken_over(user, epoch)) return Exemption::takeover_map;
-    if (is_map_late && precedes_undated_crash(user.context, lost.beam.node, epoch))
-      return Exemption::undated_crash;
     // A node that has just lost its gateways sends `no_gateway` instead of a renewal.
     if (lost.cause == OutageCause::gateway_loss) return Exemption::delayed_map;
     if (has_replacement_failed(user, lost, epoch)) return Exemption::failed_replacement;
