@@ -7,7 +7,6 @@
 namespace skylease {
 namespace {
 
-using testing::ElementsAre;
 using wire::HostAnswer;
 
 class RegistryOutageTest : public CustomerClusterTest {

@@ -132,7 +132,9 @@ bool adds_link(const Planner& planner, float held_share_units, float new_share_u
     candidates.emplace_back(make_candidate(user, link.node, held_share_units)).beam =
         link.lease.beam;
   }
-  const Allocation allocation = allocate_links(user, candidates, {}, get_policy("price"), {}, 1);
+  const std::vector<NodeLoad> nodes(
+      to_index(std::ranges::max(candidates, {}, &Candidate::node).node) + 1);
+  const Allocation allocation = allocate_links(user, candidates, nodes, get_policy("price"), {}, 1);
   return find_link(allocation.links, new_node) != nullptr;
 }
 
