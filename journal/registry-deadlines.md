@@ -65,3 +65,8 @@ A refused change takes a commit. A reply has 9 more bytes. While no region has h
 - While all regions are down and the leader's clock is wrong, a move gets a wrong entry epoch.
 - A request that is delayed before it reaches the machine, as by a proxy or a frozen virtual machine, gets its deadline from its arrival.
 - A replica of an earlier release ignores deadlines, and forgets keys as it did.
+
+## Pipelined requests
+
+A change is dated by its connection's last data, so requests that arrive in one write share their 5 s. An independent model tester pipelined 400 changes of 80 ms each, and about 337 got 503 without effect, where 040e38b confirmed all.
+This is open, and has no test. Dating a request from the previous response would let a paused launcher execute an old change again, which is worse.

@@ -1,18 +1,19 @@
 # A takeover restores an old rank, or lowers one
 
-Independent model testers found three cases. The project's own records had ranks that fell at a takeover, without a cause.
+**Open.** Independent model testers found three cases.
 
 | Case | Cause |
 |---|---|
-| A ferry that had returned from a round trip regained its first rank at a `drain` | The new instance searched the itinerary only if the present tile differed from the row's |
-| A ship whose booking had ended regained its rank on a replaced machine | Only a takeover, and no other start, counted the end of a booking |
-| A ship with a running booking elsewhere ranked last after each takeover | A takeover counted every running booking as just left |
+| A ferry that had returned from a round trip regains its first rank at a `drain` | The new instance searches the itinerary only if the present tile differs from the row's |
+| A ship whose booking has ended regains its rank on a replaced machine | Only a takeover, and no other start, counts the end of a booking |
+| A ship with a running booking elsewhere ranks last after each takeover | A takeover counts every running booking as just left |
 
-An instance that had not served a terminal guessed its past. Now the rank follows from the row. At each change of a position, an itinerary, the terms in force or a booking, the registry adds the entries and exits since
-the previous change to `entry_epoch`, and stores the epoch of the change. Every start of a host computes the rest with [the same functions](../../src/customer/entry_epochs.hpp).
-The registry also took a new itinerary for a move from the start of the old one, which dated an entry that had not happened.
+**Missing rule.** The rank follows from the row, with the same result on every start.
 
-`EntryEpochsTest` shows the cases, and `BookingTest.HostWithoutItsCache*` the first two through a host.
+**Tried and undone: 3a2100eb.** At each change, the registry added past entries and exits to the row, and hosts computed the rest. That fixed all three cases, but changed the result of entries that were already in logs.
+A booked terminal's unchanged position now took a revision. In a replay of a log of 040e38b, `visible_revision` then kept a released name, a committed creation became `blocked`, and all later customers got other numbers.
+A further model tester thus lost confirmed customers in a plain `down` and `up`, a `restore` and a rolling upgrade. An upgrade under 150,000 changes without bookings had passed before that commit.
 
-An exit is found by bisection between the waypoints of both itineraries. A terminal that was within a booking only between two of those can keep its rank at a takeover.
-Rows have two new fields, which an earlier release ignores. In one of its rows, the whole itinerary and every removed booking count.
+**For the next attempt.** An entry must have the same result in every release. New rules may apply only to entries with a flag, which a leader sets once all replicas know it.
+
+**Tests.** `BookingTest.KnownIssueHostWithoutItsCache*` show the first two cases. `UnchangedPositionOfABookedTerminalTakesNoRevision` guards the replay.

@@ -5,7 +5,6 @@
 #include <stdexcept>
 
 #include "customer/bookings.hpp"
-#include "customer/entry_epochs.hpp"
 #include "customer/transitions.hpp"
 
 namespace skylease::registry {
@@ -121,7 +120,7 @@ Outcome CustomerTable::apply_operation(const wire::RegistryOperation& operation,
       return apply_keyed_operation(operation.booking().change().idempotency_key(),
                                    [&] { return apply_booking(operation.booking(), time); });
     case wire::RegistryOperation::kDecision:
-      apply_decision(operation.decision(), time);
+      apply_decision(operation.decision());
       break;
     case wire::RegistryOperation::kRestate:
       apply_restatement(operation.restate());
@@ -198,16 +197,11 @@ Outcome CustomerTable::apply_change(const wire::ChangeOperation& operation, Time
   if (change.has_uplink_demand_bps()) row.set_uplink_demand_bps(change.uplink_demand_bps());
   customer::RowEditor editor(row, get_min_generation());
   if (change.has_position()) {
-    const Epoch move_epoch = get_epoch(time) + 1;
-    customer::apply_booked_change(row, move_epoch, [&] {
-      customer::advance_itinerary(row, move_epoch, operation.itinerary_entry_epoch());
-      editor.move_terminal(change.position(), to_id<TileId>(operation.tile()),
-                           to_id<RegionId>(operation.tile_region()), move_epoch,
-                           operation.crosses_edge());
-      row.clear_itinerary();
-      if (change.has_itinerary()) *row.mutable_itinerary() = change.itinerary();
-      row.set_itinerary_epoch(change.has_itinerary() ? move_epoch : 0);
-    });
+    editor.move_terminal(change.position(), to_id<TileId>(operation.tile()),
+                         to_id<RegionId>(operation.tile_region()), get_epoch(time) + 1,
+                         operation.crosses_edge());
+    row.clear_itinerary();
+    if (change.has_itinerary()) *row.mutable_itinerary() = change.itinerary();
   }
   if (change.deletes_terminal()) {
     row.clear_itinerary();
@@ -231,9 +225,7 @@ Outcome CustomerTable::apply_booking(const wire::BookingOperation& operation, Ti
   if (!row) return {Kind::absent, user};
   if (row->is_deleted()) return {Kind::deleted, user};
   if (operation.is_refused()) return {Kind::refused, user};
-  customer::apply_booked_change(*row, get_epoch(time) + 1, [&] {
-    customer::apply_booking_change(change, get_epoch(time), *row->mutable_booking_list());
-  });
+  customer::apply_booking_change(change, get_epoch(time), *row->mutable_booking_list());
   commit_row(*row);
   return {Kind::applied, user};
 }
@@ -248,15 +240,13 @@ void CustomerTable::index_bookings(const wire::Customer& row) {
     booking_users_[booking.id()] = user;
 }
 
-void CustomerTable::apply_decision(const wire::DecisionOperation& operation, Time time) {
+void CustomerTable::apply_decision(const wire::DecisionOperation& operation) {
   std::optional<wire::Customer> row = rows_.find_row(to_id<UserId>(operation.user()));
   if (!row || row->region() != operation.region() ||
       row->generation() != operation.decision().sequence()) {
     return;
   }
-  customer::apply_booked_change(*row, get_epoch(time) + 1, [&] {
-    customer::RowEditor(*row, get_min_generation()).apply_decision(operation.decision());
-  });
+  customer::RowEditor(*row, get_min_generation()).apply_decision(operation.decision());
   commit_row(*row);
 }
 

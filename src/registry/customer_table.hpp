@@ -84,7 +84,7 @@ class CustomerTable {
   Outcome apply_keyed_operation(std::uint64_t key, const auto& apply);
   Outcome apply_booking(const wire::BookingOperation& operation, Time time);
   void index_bookings(const wire::Customer& row);
-  void apply_decision(const wire::DecisionOperation& operation, Time time);
+  void apply_decision(const wire::DecisionOperation& operation);
   void apply_restatement(const wire::RestateOperation& operation);
   void raise_assignment(const wire::HostAssignment& assignment);
   void register_range(const wire::IdentifierRange& range);

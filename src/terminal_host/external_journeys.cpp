@@ -1,6 +1,7 @@
 // The methods of `ExternalTerminals` for itineraries and bookings.
 #include "core/timing.hpp"
 #include "customer/positions.hpp"
+#include "customer/transitions.hpp"
 #include "terminal_host/external_terminals.hpp"
 #include "terminal_host/journeys.hpp"
 
@@ -12,12 +13,20 @@ constexpr int max_journey_steps_per_call = 32;
 
 }  // namespace
 
-void ExternalTerminals::resume_journey(wire::Customer& row) {
+void ExternalTerminals::resume_journey(wire::Customer& row, bool is_takeover) {
   const Epoch epoch = get_epoch(context_.get_time());
-  customer::advance_itinerary(
-      row, epoch, customer::find_last_itinerary_entry(radio_.get_network(), row, epoch));
-  row.set_entry_epoch(std::max(row.entry_epoch(), customer::find_last_booking_exit(row, epoch)));
-  row.set_booked_epoch(customer::find_booked_epoch(row, epoch));
+  Epoch entry_epoch = is_takeover ? find_last_booking_end(row, epoch) : 0;
+  if (row.has_itinerary()) {
+    const Vec3 origin = to_position(customer::to_lat_lon(row.position()));
+    const Follower follower(row);
+    *row.mutable_position() = follower.get_position(epoch);
+    const Vec3 destination = to_position(customer::to_lat_lon(row.position()));
+    if (origin != destination && customer::is_admitted(row)) row.set_has_moved(true);
+    if (customer::crosses_tile_or_cell_edge(radio_.get_network(), origin, destination, epoch))
+      entry_epoch = std::max(entry_epoch, follower.find_last_entry(radio_.get_network(), epoch));
+  }
+  row.set_entry_epoch(std::max(row.entry_epoch(), entry_epoch));
+  update_booked_rank(row, row.booked_epoch(), epoch);
   cache_.store_row(row);
 }
 

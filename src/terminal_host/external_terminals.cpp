@@ -106,10 +106,7 @@ void ExternalTerminals::cache_row(Customer row) {
     if (row.has_itinerary() && previous->has_itinerary())
       *row.mutable_position() = previous->position();
     row.set_booked_epoch(previous->booked_epoch());
-    const bool has_same_journey = previous->itinerary_epoch() == row.itinerary_epoch() &&
-                                  previous->booking_change_epoch() == row.booking_change_epoch();
-    if (!has_moved(*previous, row) && previous->generation() == row.generation() &&
-        has_same_journey)
+    if (!has_moved(*previous, row) && previous->generation() == row.generation())
       copy_motion(*previous, row);
     row.set_entry_epoch(std::max(row.entry_epoch(), previous->entry_epoch()));
   }
@@ -120,7 +117,7 @@ void ExternalTerminals::start_terminals(Time process_start, bool is_takeover) {
   std::vector<UserId> users;
   visit_rows([&](Customer row) {
     const auto user = to_id<UserId>(row.user());
-    if (has_journey(row)) resume_journey(row);
+    if (has_journey(row)) resume_journey(row, is_takeover);
     terminals_.get_change_tracker().mark_changed(user);
     if (!is_recorded(row)) {
       if (is_takeover) record_release(context_, user, row.generation());

@@ -76,7 +76,7 @@ class ExternalTerminals {
   bool has_started_request(const terminal::Terminal& state) const;
   void track_move(const wire::Customer& previous, wire::Customer& row);
   /// Makes a cached row current, as if this instance had served it since its last change.
-  void resume_journey(wire::Customer& row);
+  void resume_journey(wire::Customer& row, bool is_takeover);
   /// Call after the radio has got the position of `row`. Also announces a step into another tile.
   void schedule_journey(const wire::Customer& row);
   void record_bookings(const wire::Customer& row);

@@ -40,7 +40,7 @@ class HostChannel {
   /// Includes the heartbeats of earlier launchers of this host, as returned by the other hosts.
   std::optional<Time> get_last_heartbeat() const { return heartbeats_[own_index_]; }
 
-  /// Tells the other hosts that this host's nodes run on its clock, which is thus final.
+  /// Tells the other hosts that this host's nodes have confirmed its clock.
   void mark_clock_in_use() { is_clock_in_use_ = true; }
   /// Has one entry per host.
   ClockEstimates list_clock_estimates() const;

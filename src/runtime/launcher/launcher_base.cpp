@@ -114,7 +114,6 @@ void LauncherBase::wait_for_start_time() {
 }
 
 void LauncherBase::open_control(const StateDirectory* state) {
-  if (state && host_channel_) host_channel_->mark_clock_in_use();
   control_ = std::make_shared<ClusterControl>(io_, clock_, supervisor_, observer_, executor_);
   control_->publish_deployment(deployment_);
   // The cluster can have served for any time after the backup of a restored directory.

@@ -245,6 +245,25 @@ void Service::handle_tick() {
   if (history_.is_rotation_due(now)) history_.rotate_history();
   history_.write_checkpoint();
   if (!history_.is_serving() || state_.is_restored()) poll_service_state();
+  if (host_channel_ && !host_channel_->get_clock_estimate(host_channel_->get_own_index())
+                            .value_or(ClockEstimate())
+                            .is_in_use)
+    poll_clock_confirmation();
+}
+
+/// A time that this machine has only copied from another must not count as a further vote for it.
+void Service::poll_clock_confirmation() {
+  std::vector<NodeAddress> nodes = supervisor_.list_nodes();
+  std::erase_if(nodes, [](NodeAddress node) {
+    return node.role != Role::controller && node.role != Role::gateway;
+  });
+  query_nodes(request_gatherer_, nodes, [this](const Answers& answers) {
+    for (const auto& [node, answer] : answers) {
+      if (answer.metrics().contains("clock_unconfirmed") &&
+          get_metric(answer, "clock_unconfirmed") == 0)
+        host_channel_->mark_clock_in_use();
+    }
+  });
 }
 
 void Service::restart_terminal_hosts(Time now) {

@@ -53,6 +53,7 @@ class Service : private LauncherBase {
   void handle_tick();
   void restart_terminal_hosts(Time now);
   void poll_service_state();
+  void poll_clock_confirmation();
   bool has_service_resumed(const Answers& answers);
   void complete_restore();
   void complete_recoveries();
