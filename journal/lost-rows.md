@@ -30,3 +30,8 @@ That holds from a poll with a discarded cursor until the import ends. In the fir
 
 **What remains.** If every instance that has a row is silent for those 2 s, its number or name can be issued again; the new row then replaces it, or it returns without its name.
 A user that only a ledger has is listed in `users_without_row`, as before. A change of a row that the registry still has is lost, as `recover` and `restore` state.
+
+## Deleted customers can return
+
+An independent model tester lost deletions and releases from the registry's logs and ran `recover --registry`. In 2 of 8 runs, those customers were served again. With 040e38b they were listed as admitted, but got no links.
+By reading, an outdated instance of their host polls first, and its rows win over those of the instance that has the deletion. This is open, and has no test.

@@ -1,4 +1,6 @@
 // Bookings and itineraries of customers, from the API agent to the grants.
+#include <gtest/gtest-spi.h>
+
 #include "customer/bookings.hpp"
 #include "customer/positions.hpp"
 #include "customer/wire_terms.hpp"
