@@ -19,6 +19,8 @@ A request beyond its client's limit holds no thread, and gets 503 after 5 s.
 
 **Result.** The same load got 11,569 answers, and the other minimums lost nothing, in one run.
 
+**Wrong at first.** The hash added 8 bytes to every terminal, deleted ones too, and `test_deleted_terminals.py` once measured 262 bytes against its 256. On a loaded machine, 040e38b has 218 to 233. An entry now has 32 bytes instead of 40 there.
+
 **What remains.** One CSV can have 256 MiB, and is copied once. The registry still builds snapshots before it filters, for a silent host's terminals.
 
 **Tests.** `CustomerEventTest.OtherFleetsDoNotCountAgainstTheWorkOfAPage`, `WorkerPoolTest`. The node's loop has no test of its own, since only real time shows it.

@@ -11,7 +11,9 @@ constexpr int max_filtered_terminals_per_page = 4096;
 /// The same for rows with long itineraries.
 constexpr std::size_t max_row_bytes_per_page = 512 << 10;
 
-std::size_t hash_fleet(const std::string& fleet) { return std::hash<std::string>()(fleet) | 1; }
+std::uint16_t hash_fleet(const std::string& fleet) {
+  return static_cast<std::uint16_t>(std::hash<std::string>()(fleet) | 1);
+}
 
 }  // namespace
 
@@ -25,7 +27,9 @@ void TerminalLister::mark_changed(UserId user, bool may_have_left_fleet) {
   Entry& entry = entries_[index];
   entry.change_number = entry.link_change_number = take_change_number();
   if (may_have_left_fleet) entry.fleet_change_number = entry.change_number;
-  entry.hashes = watcher_.hash_snapshot(user);
+  const SnapshotHashes hashes = watcher_.hash_snapshot(user);
+  entry.link_hash = hashes.links;
+  entry.admission_hash = hashes.admission;
   entry.fleet_hash = 0;
 }
 
@@ -33,10 +37,12 @@ void TerminalLister::detect_changes(UserId user) {
   const std::size_t index = users_.get_index(user);
   if (index >= entries_.size() || entries_[index].change_number == 0) return;
   Entry& entry = entries_[index];
-  const SnapshotHashes previous = std::exchange(entry.hashes, watcher_.hash_snapshot(user));
-  if (previous == entry.hashes) return;
+  const auto [admission_hash, link_hash] = watcher_.hash_snapshot(user);
+  const bool has_admission_changed =
+      std::exchange(entry.admission_hash, admission_hash) != admission_hash;
+  if (std::exchange(entry.link_hash, link_hash) == link_hash && !has_admission_changed) return;
   entry.link_change_number = take_change_number();
-  if (previous.admission != entry.hashes.admission) entry.change_number = entry.link_change_number;
+  if (has_admission_changed) entry.change_number = entry.link_change_number;
 }
 
 bool TerminalLister::is_fleet_change_due(const Entry& entry, const wire::TerminalListing& listing) {
@@ -56,7 +62,7 @@ wire::HostAnswer TerminalLister::list_terminals(UserId first_user,
                                                 const wire::TerminalListing& listing) {
   wire::HostAnswer answer;
   std::uint32_t index = users_.get_index(first_user);
-  const std::size_t fleet_hash = hash_fleet(listing.fleet());
+  const std::uint16_t fleet_hash = hash_fleet(listing.fleet());
   std::size_t row_bytes = 0;
   for (int filtered_count = 0;
        index < entries_.size() && filtered_count < max_filtered_terminals_per_page &&

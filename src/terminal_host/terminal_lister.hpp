@@ -27,10 +27,12 @@ class TerminalLister {
   struct Entry {
     std::int64_t change_number = 0;  ///< Ignores links. 0 for a user without an external terminal.
     std::int64_t link_change_number = 0;  ///< Of any change.
-    SnapshotHashes hashes;
     std::int64_t fleet_change_number = 0;
-    std::size_t fleet_hash = 0;  ///< 0 until a listing has read the current row.
+    std::uint32_t link_hash = 0;
+    std::uint16_t admission_hash = 0;
+    std::uint16_t fleet_hash = 0;  ///< 0 until a listing has read the current row.
   };
+  static_assert(sizeof(Entry) == 32, "every deleted terminal keeps one");
 
   std::int64_t take_change_number();
   /// Whether the terminal may have left the listed fleet since the reader's previous scan.

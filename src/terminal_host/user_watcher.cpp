@@ -71,14 +71,16 @@ wire::UserSnapshot describe_radio_decision(wire::Customer row, const terminal::T
 
 SnapshotHashes UserWatcher::hash_snapshot(UserId user) const {
   const terminal::Terminal& terminal = terminals_.get_terminal(user);
-  SnapshotHashes hashes{boost::hash_value(
-      std::tuple(terminal.is_admitted() && terminal.admission.suspended,
-                 terminal.is_admitted() ? terminal.admission.reason : AdmissionReason::none,
-                 external_terminals_.is_request_overdue(user)))};
+  const AdmissionReason reason =
+      terminal.is_admitted() ? terminal.admission.reason : AdmissionReason::none;
+  const std::uint32_t admission = 4 * to_index(reason) +
+                                  (terminal.is_admitted() && terminal.admission.suspended ? 2 : 0) +
+                                  (external_terminals_.is_request_overdue(user) ? 1 : 0);
+  std::size_t links = 0;
   for (const terminal::Link& link : terminal.links) {
-    if (link.held) boost::hash_combine(hashes.links, std::pair(link.node, link.version));
+    if (link.held) boost::hash_combine(links, std::pair(link.node, link.version));
   }
-  return hashes;
+  return {static_cast<std::uint16_t>(admission), static_cast<std::uint32_t>(links)};
 }
 
 wire::UserSnapshot UserWatcher::describe_generated_user(UserId user, Time now) const {

@@ -13,10 +13,8 @@ namespace skylease::terminal_host {
 
 /// Of the parts of a snapshot that change without a change of its row.
 struct SnapshotHashes {
-  std::size_t admission = 0;
-  std::size_t links = 0;
-
-  bool operator==(const SnapshotHashes&) const = default;
+  std::uint16_t admission = 0;  ///< Distinct for distinct states.
+  std::uint32_t links = 0;
 };
 
 /// Retains the recent changes of the few users that somebody watches.
