@@ -1,6 +1,7 @@
 #include "runtime/hosts/history_transfer.hpp"
 
 #include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
 
 #include <asio/ip/tcp.hpp>
 #include <future>
@@ -51,6 +52,8 @@ TEST_F(HistoryTransferTest, HostWithoutRecordsGetsAnEmptyHistoryDirectory) {
 }
 
 TEST_F(HistoryTransferTest, SilentConnectionsDoNotBlockAHost) {
+  // Several threads log at once, and TSan cannot see the guard of the library's first use.
+  spdlog::default_logger_raw();
   source.write_file("run.json", "{}");
   options.timeout = 20s;
   auto missing_hosts = start_collector();
