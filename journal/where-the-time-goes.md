@@ -181,3 +181,28 @@ had not asked again, and its region was still in term 1, so no ledger had forgot
 A simulation of 600,000 rural users under the same 12,000 satellites and relay loss, without charged work, had 28 restore grants among 18,800 best-effort users in 10 s, so they are no property of the dense sky.
 On the four access machines that were read, about 80% of the nodes' loop iterations were polls for a CPU shortage, at a mean load of 64%. About 900 nodes on 8 cores send their maps at the same instant of an epoch.
 That peak is the first thing to try: fewer sessions per node, or maps that are spread over the epoch.
+
+## 2 million users at fcdbfdfd, before the work on overload
+
+`zanthe-faults`, seed 51001, one run on a virtual machine with 32 AMD EPYC cores, from which other guests took 3.5 cores. It is invalid by a lag of 22 ms, with 0 violations,
+10.4 lost epochs per million and 399 Gbit/s. The same scenario takes 9.3 to 10.0 cores on a quiet machine.
+
+| Phase | Limit, as above | Half | Slowest 1% | Last | Why the last were last |
+|---|---|---|---|---|---|
+| One request | 0.2 s, or 0.4 s for a minimum | 341 ms | 1,296 ms | 1,750 ms | Waiting for others: the slowest 1% are minimums. One request was sent 6 times |
+| A planning pass | 0.14 ms | 8.5 ms | 23.0 ms | 68.4 ms | Not traced |
+| A failover, 8 of them | About 0.3 s | 542 ms | | 756 ms | Waiting for round trips |
+| The restore of a minimum after a fault | 0 to 100 ms | 0 ms | 114 ms | 248 ms | A fault: a cut takes longest to detect |
+
+Cores, as means from 20 to 136 s, and in brackets during the arrivals:
+
+| Role | Limit | Computing | In the kernel | Waiting for a CPU | Threads on disk | Busiest thread |
+|---|---|---|---|---|---|---|
+| Access nodes | 2.0 | 3.32 (2.75) | 1.87 (1.62) | 28.6 (30.6) | 0 | 5% |
+| Terminal hosts | 1.7 | 3.81 (4.50) | 0.66 (1.55) | 6.0 (9.8) | 0 | 32% (41%) |
+| Controllers | 0.7 | 1.59 (3.21) | 0.46 (1.97) | 2.9 (10.1) | 0 (0.6) | 26% (32%) |
+| Gateways | 0.6 | 0.50 (0.51) | 0.82 (0.90) | 4.5 (5.4) | 0 | 6% (8%) |
+| Registry | | 0.11 (0.52) | 0.06 (0.29) | 0.3 (2.8) | 0 | 8% (30%) |
+
+The limits are those of [node-cost.md](node-cost.md#limits). **The machine was idle for 57% of the samples, yet access nodes waited for a CPU 5.5 times as long as they ran.** They all work at the same instant of an epoch.
+The profile is flat: `WorldRadio::get_signal` has 1.9% of the busy samples, and no other function has more than 1.6%. So the work has three parts: spread the peak, give hosts and access nodes less to do, and keep a shortage from creating more work.
