@@ -39,12 +39,16 @@ def format_scenario(scenario: dict[str, Any]) -> str:
     return "".join(f"{name} = {format_value(section)}\n" for name, section in scenario.items())
 
 
-def shrink_scenario(path, user_fraction):
-    """Returns the TOML text of a copy that ends soon after its first fault."""
-    scenario = load_scenario(path)
+def scale_populations(scenario: dict[str, Any], user_fraction: float) -> None:
     for population in scenario["populations"]:
         for key in population.keys() & {"count", "vehicles"}:
             population[key] = max(1, round(population[key] * user_fraction))
+
+
+def shrink_scenario(path, user_fraction):
+    """Returns the TOML text of a copy that ends soon after its first fault."""
+    scenario = load_scenario(path)
+    scale_populations(scenario, user_fraction)
     for shell in scenario["shells"]:
         shell["satellites"] //= ACCESS_NODE_DIVISOR
     for cells in scenario["ground_cells"]:
