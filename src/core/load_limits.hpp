@@ -44,6 +44,10 @@ struct LoadLimits {
   /// Beyond this many datagrams outside full slices, a congested host sends once per epoch.
   RateLimit partial_batches{96, 40ms};
   RateLimit uplink_probes{32, 10ms};
+  /// The undecided first requests per region, before lateness has been measured.
+  int initial_request_window = 8192;
+  /// A host with fewer admitted users causes too little load to refuse newcomers for lateness.
+  int min_throttled_user_count = 2000;
 
   // ---- Access node ----
 
@@ -161,6 +165,8 @@ constexpr void visit_load_limits(LoadLimits& limits, Visitor&& visit) {
   visit("max_unsampled_pass_count", limits.max_unsampled_pass_count);
   visit("min_sampled_prefix_size", limits.min_sampled_prefix_size);
   visit("dense_sky_satellite_count", limits.dense_sky_satellite_count);
+  visit("initial_request_window", limits.initial_request_window);
+  visit("min_throttled_user_count", limits.min_throttled_user_count);
 }
 
 }  // namespace skylease

@@ -20,6 +20,7 @@ enum class AdmissionEvent : std::uint8_t {
   released,
   voided,     ///< A `commit_timeout` that arrived after the committed answer.
   postponed,  ///< A `commit_timeout` for a change of terms. The user stays admitted.
+  queued,     ///< The request of a user that no region holds is due, and awaits its transmission.
 };
 
 /// `request` is recorded for every transmission, `released` when the user first sends its release,

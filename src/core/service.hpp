@@ -91,6 +91,7 @@ enum class AdmissionReason : std::uint8_t {
   no_protection,      ///< The request requires protection and geometry offers none.
   best_effort_floor,  ///< Best-effort users would fall below `best_effort_floor_kbps`.
   commit_timeout,     ///< The region cannot commit an answer in time.
+  overloaded,         ///< The terminal host did not send the request. No message carries this.
 };
 
 enum class GrantOrigin : std::uint8_t { plan, protection, restore };

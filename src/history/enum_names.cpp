@@ -20,6 +20,8 @@ std::string_view get_name(AdmissionEvent event) {
       return "voided";
     case AdmissionEvent::postponed:
       return "postponed";
+    case AdmissionEvent::queued:
+      return "queued";
   }
   return "unknown";
 }
@@ -40,6 +42,8 @@ std::string_view get_name(AdmissionReason reason) {
       return "best_effort_floor";
     case AdmissionReason::commit_timeout:
       return "commit_timeout";
+    case AdmissionReason::overloaded:
+      return "overloaded";
   }
   return "unknown";
 }
