@@ -134,6 +134,7 @@ bool EpochClock::handle_message(const Envelope& envelope, const wire::Message& m
   response.set_nonce(message.time_request().nonce());
   response.set_time_us(get_time().count());
   response.set_draining(is_draining_);
+  response.set_timeout_extension_ms(timeout_extension_ / 1ms);
   response.set_synchronized(is_synchronized());
   response.set_refuted(is_refuted());
   response.set_calibrating(is_calibrating());

@@ -63,8 +63,9 @@ class EpochClock {
   bool has_initial_time() const { return first_start_ && target_offset_ == 0us && !contradicted_; }
   Metrics get_metrics() const;
 
-  /// Sets the flag that later responses carry.
+  /// These two set what later responses carry.
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
+  void set_timeout_extension(Duration extension) { timeout_extension_ = extension; }
   void request_time(NodeAddress peer);
   /// Returns the round-trip time if `response` answers an outstanding request to `peer`.
   std::optional<Duration> get_round_trip(NodeAddress peer,
@@ -141,6 +142,7 @@ class EpochClock {
   Time terminal_wait_end_ = infinite_time;  ///< By then, several terminal hosts have answered.
   Time gateway_wait_end_ = infinite_time;
   bool is_draining_ = false;
+  Duration timeout_extension_{};
   std::vector<Request> requests_;
   std::vector<Source> sources_;  ///< The least recently updated comes first.
   std::optional<Time> first_response_time_;
