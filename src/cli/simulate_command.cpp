@@ -20,6 +20,7 @@ struct SimulateArguments {
   std::filesystem::path output_directory;
   std::optional<std::uint64_t> seed;
   SimulationOptions simulation{.thread_count = 0};
+  std::vector<std::string> cpu_groups;
   std::string log_level = "info";
   bool json = false;
 };
@@ -35,6 +36,10 @@ void print_progress(Time now, Time end, std::chrono::duration<double> elapsed) {
 
 /// Returns the lock of the output directory.
 runtime::FileDescriptor record_simulation(const SimulateArguments& arguments) {
+  SimulationOptions options = arguments.simulation;
+  for (const std::string& text : arguments.cpu_groups)
+    options.cpu_groups.push_back(simulator::parse_cpu_group(text));
+  check_cpu_groups(options.cpu_groups);
   Scenario scenario = load_scenario(arguments.scenario_path);
   print_input_notices(scenario);
   scenario.run.seed = arguments.seed.value_or(scenario.run.seed);
@@ -45,7 +50,6 @@ runtime::FileDescriptor record_simulation(const SimulateArguments& arguments) {
   simulator::open_simulation_log(directory.get_root() / "logs" / "simulation.log",
                                  spdlog::level::from_str(arguments.log_level));
 
-  SimulationOptions options = arguments.simulation;
   options.output_directory = &directory;
   const auto start = std::chrono::steady_clock::now();
   options.inspect_cluster = [&](const simulator::VirtualCluster& cluster) {
@@ -81,6 +85,12 @@ void add_simulate_command(CLI::App& app, ExitStatus& exit_status) {
       ->capture_default_str();
   command->add_flag("--charge-work", arguments->simulation.charges_work,
                     "Let computation take virtual time, as it does with a slow_cpu fault");
+  command
+      ->add_option(
+          "--shared-cpus", arguments->cpu_groups,
+          "Let the nodes of some roles share CPUs, as ROLES=COUNT[xSPEED][@START_S-END_S]; "
+          "repeatable, and implies --charge-work")
+      ->allow_extra_args(false);
   command->add_flag("--json", arguments->json, "Print report.json instead of the verdict");
   command->callback([arguments, &exit_status] {
     const auto lock = record_simulation(*arguments);

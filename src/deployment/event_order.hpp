@@ -31,6 +31,11 @@ constexpr InputClass get_input_class(Role role, const Envelope& envelope,
   return payload.starts_with(uplink_message_tag) ? InputClass::uplink : InputClass::regular;
 }
 
+/// A busy node handles datagrams once per interval instead of waking for each one.
+constexpr Duration get_batch_interval(Role role) {
+  return role == Role::gateway || role == Role::terminal_host ? 5ms : 1ms;
+}
+
 /// Decides whether a node's due timer or its waiting messages come first.
 ///
 /// Messages that were waiting when the timer was found due come first, so that a node does not time

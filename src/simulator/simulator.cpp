@@ -94,10 +94,10 @@ SimulationResult simulate_deployment(const Deployment& deployment,
   };
   const bool has_slow_cpu =
       std::ranges::count(scenario.faults, FaultAction::slow_cpu, &FaultSpec::action) > 0;
-  VirtualCluster cluster(
-      {deployment.network, node_factory, scenario.run.seed, options.output_directory,
-       options.charges_work || has_slow_cpu, options.get_processing_time, options.get_run_time},
-      -startup_duration, options.thread_count);
+  VirtualCluster cluster({deployment.network, node_factory, scenario.run.seed,
+                          options.output_directory, options.charges_work || has_slow_cpu,
+                          options.get_processing_time, options.get_run_time, options.cpu_groups},
+                         -startup_duration, options.thread_count);
   VirtualObserver observer(cluster);
   FaultSchedule schedule(deployment, observer);
   for (const NodeAddress address : deployment.nodes) {
@@ -120,8 +120,8 @@ SimulationResult simulate_deployment(const Deployment& deployment,
                   .process_count = static_cast<std::uint32_t>(deployment.nodes.size()),
                   .cpu_cores = sum_cpu_cores(cluster),
                   .faults = schedule.get_records(),
-                  .models_cpu_time =
-                      has_slow_cpu || options.get_processing_time || options.get_run_time,
+                  .models_cpu_time = has_slow_cpu || !options.cpu_groups.empty() ||
+                                     options.get_processing_time || options.get_run_time,
                   .audited_regions = record_ledgers(deployment.network, cluster)},
       .files = cluster.stop_nodes()};
   std::vector<std::string> node_failures;

@@ -22,6 +22,8 @@ struct SimulationOptions {
   bool charges_work = false;
   simulator::ProcessingModel get_processing_time;
   simulator::StallModel get_run_time;
+  /// The roles that share CPUs. Any entry implies `charges_work`.
+  std::vector<simulator::CpuGroupSpec> cpu_groups;
   /// If set, returns the context that a starting node gets in place of the simulator's.
   std::function<NodeContext&(NodeAddress, NodeContext&)> wrap_context;
 };

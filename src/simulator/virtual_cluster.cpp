@@ -14,6 +14,8 @@ namespace skylease::simulator {
 
 VirtualCluster::VirtualCluster(Environment environment, Time start_time, int thread_count)
     : environment_(std::move(environment)), now_(start_time) {
+  check_cpu_groups(environment_.cpu_groups);
+  environment_.charges_work |= !environment_.cpu_groups.empty();
   if (thread_count != 1) {
     arena_.emplace(thread_count == 0 ? int{tbb::task_arena::automatic} : thread_count);
   }
@@ -28,6 +30,38 @@ void VirtualCluster::add_process(NodeAddress address, wire::NodeConditions condi
   next_event_times_.push_back(now_);
   mailboxes_.emplace_back();
   mailbox_times_.push_back(infinite_time);
+  if (const ActiveGroup* group = find_group(address.role))
+    processes_.back()->join_cpu_group(group->scheduler.get_spec().cpu_speed);
+}
+
+VirtualCluster::ActiveGroup* VirtualCluster::find_group(Role role) {
+  for (const std::unique_ptr<ActiveGroup>& group : groups_) {
+    if (std::ranges::count(group->scheduler.get_spec().roles, role) > 0) return group.get();
+  }
+  return nullptr;
+}
+
+/// Ends and starts the CPU groups whose time has come.
+void VirtualCluster::update_cpu_groups() {
+  const auto has_ended = [&](const auto& group) { return group->scheduler.get_spec().end <= now_; };
+  for (std::size_t index = 0; index < processes_.size(); ++index) {
+    ActiveGroup* const group = find_group(processes_[index]->get_address().role);
+    if (group == nullptr || !has_ended(group)) continue;
+    group->scheduler.remove_process(index, now_);
+    publish_process(index);
+  }
+  std::erase_if(groups_, has_ended);
+  next_group_change_ = infinite_time;
+  for (const CpuGroupSpec& spec : environment_.cpu_groups) {
+    if (spec.end <= now_ || spec.roles.empty()) continue;
+    next_group_change_ = std::min(next_group_change_, spec.start > now_ ? spec.start : spec.end);
+    if (spec.start > now_ || find_group(spec.roles.front()) != nullptr) continue;
+    groups_.push_back(std::make_unique<ActiveGroup>(ActiveGroup{{spec, processes_}}));
+    for (const std::unique_ptr<VirtualProcess>& process : processes_) {
+      if (find_group(process->get_address().role) == groups_.back().get())
+        process->join_cpu_group(spec.cpu_speed);
+    }
+  }
 }
 
 std::optional<std::size_t> VirtualCluster::find_index(NodeAddress address) const {
@@ -63,42 +97,64 @@ void VirtualCluster::visit_active_processes(const Function& visit) {
 
 void VirtualCluster::run_until(Time end) {
   while (now_ < end) {
-    const Time next_time =
+    if (now_ >= next_group_change_) update_cpu_groups();
+    Time next_time =
         std::min(std::ranges::min(next_event_times_), std::ranges::min(mailbox_times_));
-    now_ = std::min(std::clamp(next_time, now_, end) + min_hop_delay, end);
+    for (const std::unique_ptr<ActiveGroup>& group : groups_)
+      next_time = std::min(next_time, group->scheduler.get_next_completion());
+    now_ = std::min({std::clamp(next_time, now_, end) + min_hop_delay, end, next_group_change_});
     run_window(now_);
   }
 }
 
 void VirtualCluster::run_window(Time end) {
-  active_indexes_.clear();
+  active_indexes_.resize(groups_.size());
+  std::iota(active_indexes_.begin(), active_indexes_.end(), processes_.size());
   // The roles with the longest steps start first, so that the short steps fill the gaps.
   for (const Role role : {Role::controller, Role::terminal_host, Role::registry, Role::access_node,
                           Role::gateway, Role::api_agent}) {
+    ActiveGroup* const group = find_group(role);
+    std::vector<std::size_t>& due_indexes = group ? group->window_indexes : active_indexes_;
     for (const std::optional<std::size_t>& index : indexes_[to_index(role)]) {
       if (index && std::min(next_event_times_[*index], mailbox_times_[*index]) < end) {
-        active_indexes_.push_back(*index);
+        due_indexes.push_back(*index);
       }
     }
   }
-  visit_active_processes([&](std::size_t index) { run_process(index, end); });
+  visit_active_processes([&](std::size_t index) {
+    if (index < processes_.size()) {
+      run_process(index, end);
+    } else {
+      run_group(*groups_[index - processes_.size()], end);
+    }
+  });
 }
 
 void VirtualCluster::run_process(std::size_t index, Time end) {
-  VirtualProcess& process = *processes_[index];
-  {
-    Mailbox& mailbox = mailboxes_[index];
-    const std::scoped_lock lock(mailbox.mutex);
-    for (Datagram& datagram : mailbox.datagrams) process.enqueue_datagram(std::move(datagram));
-    mailbox.datagrams.clear();
-    mailbox_times_[index] = infinite_time;
-  }
-  process.run_until(end);
-  next_event_times_[index] = process.get_next_event_time();
-  deliver_outbox(index);
+  take_mail(index);
+  processes_[index]->run_until(end);
+  publish_process(index);
 }
 
-void VirtualCluster::deliver_outbox(std::size_t sender_index) {
+void VirtualCluster::run_group(ActiveGroup& group, Time end) {
+  for (const std::size_t index : group.window_indexes) take_mail(index);
+  group.scheduler.run_until(end, group.window_indexes);
+  for (const std::size_t index : group.window_indexes) publish_process(index);
+  group.window_indexes.clear();
+}
+
+void VirtualCluster::take_mail(std::size_t index) {
+  Mailbox& mailbox = mailboxes_[index];
+  const std::scoped_lock lock(mailbox.mutex);
+  for (Datagram& datagram : mailbox.datagrams)
+    processes_[index]->enqueue_datagram(std::move(datagram));
+  mailbox.datagrams.clear();
+  mailbox_times_[index] = infinite_time;
+}
+
+/// Stores the next event time of a process that has run, and delivers its outbox.
+void VirtualCluster::publish_process(std::size_t sender_index) {
+  next_event_times_[sender_index] = processes_[sender_index]->get_next_event_time();
   std::vector<Datagram>& outbox = processes_[sender_index]->get_outbox();
   for (Datagram& datagram : outbox) {
     if (const auto index = find_index(get_next_hop(datagram.envelope, datagram.sender))) {
@@ -110,18 +166,22 @@ void VirtualCluster::deliver_outbox(std::size_t sender_index) {
   outbox.clear();
 }
 
+void VirtualCluster::finish_outside_call(std::size_t index) {
+  if (ActiveGroup* const group = find_group(processes_[index]->get_address().role))
+    group->scheduler.update_process(index, now_);
+  publish_process(index);
+}
+
 void VirtualCluster::execute_command(const FaultCommand& command) {
   const std::size_t index = find_index(command.node).value();
   processes_[index]->execute_command(command, now_);
-  next_event_times_[index] = processes_[index]->get_next_event_time();
-  deliver_outbox(index);
+  finish_outside_call(index);
 }
 
 void VirtualCluster::call_node(NodeAddress address, const std::function<void()>& function) {
   const std::size_t index = find_index(address).value();
   processes_[index]->call_from_launcher(function, now_);
-  next_event_times_[index] = processes_[index]->get_next_event_time();
-  deliver_outbox(index);
+  finish_outside_call(index);
 }
 
 std::vector<RecordFile> VirtualCluster::stop_nodes() {

@@ -11,12 +11,14 @@
 #include <span>
 #include <vector>
 
+#include "simulator/cpu_group.hpp"
 #include "simulator/virtual_process.hpp"
 
 namespace skylease::simulator {
 
 /// Runs processes in virtual time, in windows of `min_hop_delay`. Nothing sent in a window arrives
 /// in it, so within a window the processes are independent and can run in any order or in parallel.
+/// The processes of a `CpuGroup` run together.
 class VirtualCluster {
  public:
   /// A `thread_count` of 0 uses all cores.
@@ -45,12 +47,22 @@ class VirtualCluster {
     std::vector<Datagram> datagrams;
   };
 
+  struct ActiveGroup {
+    CpuGroup scheduler;
+    std::vector<std::size_t> window_indexes;  ///< Its processes with events in the current window.
+  };
+
   std::optional<std::size_t> find_index(NodeAddress address) const;
   template <typename Function>
   void visit_active_processes(const Function& visit);
   void run_window(Time end);
   void run_process(std::size_t index, Time end);
-  void deliver_outbox(std::size_t sender_index);
+  void run_group(ActiveGroup& group, Time end);
+  void update_cpu_groups();
+  ActiveGroup* find_group(Role role);
+  void take_mail(std::size_t index);
+  void publish_process(std::size_t index);
+  void finish_outside_call(std::size_t index);
 
   Environment environment_;
   Time now_;
@@ -63,7 +75,10 @@ class VirtualCluster {
   std::deque<Mailbox> mailboxes_;
   /// The earliest arrival in each mailbox, guarded by its mutex.
   std::vector<Time> mailbox_times_;
+  /// Indexes into `processes_`, or from `processes_.size()` into `groups_`.
   std::vector<std::size_t> active_indexes_;
+  std::vector<std::unique_ptr<ActiveGroup>> groups_;
+  Time next_group_change_ = Time::min();  ///< The next start or end of a CPU group.
 };
 
 }  // namespace skylease::simulator

@@ -18,6 +18,9 @@ namespace {
 /// A node whose timer stays due would stop virtual time.
 constexpr int max_immediate_timer_count = 100'000;
 
+/// Of a node that sleeps until a datagram. journal/shared-cpus.md has the calibration.
+constexpr Duration datagram_wake_up_cost = 60us;
+
 thread_local const VirtualProcess* current_process = nullptr;
 
 }  // namespace
@@ -68,8 +71,14 @@ void VirtualProcess::call_node(Function&& function) {
 }
 
 Time VirtualProcess::get_next_event_time() const {
-  const Time start = get_next_start_time();
-  return paused_ || departures_.empty() ? start : std::min(start, departures_.front().time);
+  return std::min(get_next_start_time(), get_next_departure_time());
+}
+
+Time VirtualProcess::get_next_departure_time() const {
+  if (paused_ || departures_.empty() ||
+      departures_.front().segment_count > cpu_.get_completed_segment_count())
+    return infinite_time;
+  return departures_.front().time;
 }
 
 Time VirtualProcess::get_next_due_time() const {
@@ -78,27 +87,58 @@ Time VirtualProcess::get_next_due_time() const {
 }
 
 Time VirtualProcess::get_next_start_time() const {
+  if (cpu_.is_loop_runnable()) return infinite_time;
   const Time time = std::max({get_next_due_time(), busy_end_, now_});
   if (!environment_.get_run_time || time == infinite_time) return time;
   return environment_.get_run_time(address_, time);
 }
 
 void VirtualProcess::run_until(Time end) {
-  for (Time start = get_next_start_time(); start < end; start = get_next_start_time()) {
-    const Time due_time = get_next_due_time();
-    const bool records_lag =
-        address_.role == Role::access_node && state_ == State::running && !paused_;
-    now_ = start;
-    input_time_ = std::min(now_, inbox_.get_next_arrival());
-    event_datagram_count_ = 0;
-    handle_next_event();
-    if (records_lag && state_ == State::running)
-      history::record_timer_lag(busy_end_, busy_end_ - due_time, history_.get_sink());
-    if (!environment_.get_processing_time || state_ != State::running) continue;
-    busy_end_ = std::max(now_, busy_end_) +
-                environment_.get_processing_time(address_, now_, event_datagram_count_);
-  }
+  for (Time start = get_next_start_time(); start < end; start = get_next_start_time())
+    run_event(start);
   release_departures(end);
+}
+
+void VirtualProcess::run_event(Time start) {
+  inbox_.drain_socket(start);
+  if (address_.role == Role::access_node && state_ == State::running && !paused_)
+    lag_start_ = get_next_due_time();
+  now_ = start;
+  input_time_ = std::min(now_, inbox_.get_next_arrival());
+  event_datagram_count_ = 0;
+  handle_next_event();
+  if (!cpu_.is_loop_runnable()) record_lag();
+  if (!environment_.get_processing_time || state_ != State::running) return;
+  busy_end_ = std::max(now_, busy_end_) +
+              environment_.get_processing_time(address_, now_, event_datagram_count_);
+}
+
+void VirtualProcess::record_lag() {
+  if (const std::optional<Time> start = std::exchange(lag_start_, std::nullopt))
+    history::record_timer_lag(busy_end_, busy_end_ - *start, history_.get_sink());
+}
+
+void VirtualProcess::join_cpu_group(double cpu_speed) {
+  cpu_.set_expected_speed(cpu_speed);
+  inbox_.set_bounded(true);
+}
+
+void VirtualProcess::leave_cpu_group() {
+  cpu_.set_expected_speed(std::nullopt);
+  inbox_.set_bounded(false);
+}
+
+void VirtualProcess::complete_segment(std::size_t thread_index, Time now) {
+  current_process = this;
+  cpu_.complete_segment(thread_index, now);
+  current_process = nullptr;
+  if (thread_index != VirtualCpu::loop_thread_index) return;
+  const auto departures = std::ranges::equal_range(departures_, cpu_.get_completed_segment_count(),
+                                                   {}, &Departure::segment_count);
+  for (Departure& departure : departures) departure.time = std::max(departure.time, now);
+  if (cpu_.is_loop_runnable()) return;
+  busy_end_ = std::max(busy_end_, now);
+  record_lag();
 }
 
 /// With charged work, a node that is behind orders its events as a real process does. Otherwise it
@@ -122,9 +162,8 @@ void VirtualProcess::handle_next_event() {
 
 /// A fault can begin during a call, so its datagrams stay in the process until their time.
 void VirtualProcess::release_departures(Time end) {
-  for (; !paused_ && !departures_.empty() && departures_.front().time < end;
-       departures_.pop_front()) {
-    auto& [time, envelope, payload] = departures_.front();
+  for (; get_next_departure_time() < end; departures_.pop_front()) {
+    auto& [time, envelope, payload, segment_count] = departures_.front();
     const Impairments::ArrivalTimes arrivals = impairments_.draw_arrival_times(envelope, time);
     if (arrivals.empty()) continue;
     for (std::size_t index = 0; index + 1 < arrivals.size(); ++index)
@@ -205,11 +244,24 @@ void VirtualProcess::charge_datagram(std::string_view payload) {
   ++event_datagram_count_;
 }
 
+/// Wake-ups matter only where they take CPU time from other nodes.
+void VirtualProcess::charge_wake_up(const Datagram& datagram) {
+  if (!cpu_.is_shared() || now_ <= busy_end_ || now_ < next_wake_up_ ||
+      datagram.envelope.is_deferrable)
+    return;
+  charge_time(datagram_wake_up_cost);
+  next_wake_up_ = now_ + get_batch_interval(address_.role);
+}
+
 void VirtualProcess::flush_messages() {
+  if (departures_.empty() || departures_.back().time != infinite_time) return;
   const Time now = get_true_time();
+  const std::uint64_t segment_count = cpu_.end_segment();
   for (auto entry = departures_.rbegin();
-       entry != departures_.rend() && entry->time == infinite_time; ++entry)
+       entry != departures_.rend() && entry->time == infinite_time; ++entry) {
     entry->time = now;
+    entry->segment_count = segment_count;
+  }
 }
 
 void VirtualProcess::submit_write(DiskWrite write) {
@@ -237,7 +289,8 @@ void VirtualProcess::kill_node() {
   first_start_ = false;
   timer_ = infinite_time;
   busy_end_ = Time::min();
-  cpu_.discard_tasks();
+  lag_start_.reset();
+  cpu_.discard_work();
   departures_.clear();
   immediate_timer_count_ = 0;
   paused_datagrams_.clear();
@@ -279,6 +332,7 @@ void VirtualProcess::receive_datagram(Time max_arrival) {
     return;
   }
   call_node([&] {
+    charge_wake_up(datagram);
     charge_datagram(datagram.payload);
     node_->handle_message(datagram.envelope, datagram.payload);
   });

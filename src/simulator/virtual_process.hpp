@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,7 @@
 #include "core/random.hpp"
 #include "deployment/fault_command.hpp"
 #include "deployment/impairments.hpp"
+#include "simulator/cpu_group_spec.hpp"
 #include "simulator/node_history.hpp"
 #include "simulator/virtual_cpu.hpp"
 #include "simulator/virtual_disk.hpp"
@@ -39,9 +41,10 @@ struct Environment {
   std::uint64_t seed = 0;
   /// Where record files go. If null, the history stays in memory.
   const OutputDirectory* output_directory = nullptr;
-  bool charges_work = false;            ///< If false, computing takes no virtual time.
-  ProcessingModel get_processing_time;  ///< If set, it adds to the time of the charged work.
-  StallModel get_run_time;              ///< If empty, a node never waits for a CPU.
+  bool charges_work = false;             ///< If false, computing takes no virtual time.
+  ProcessingModel get_processing_time;   ///< If set, it adds to the time of the charged work.
+  StallModel get_run_time;               ///< If empty, a node never waits for a CPU.
+  std::vector<CpuGroupSpec> cpu_groups;  ///< Any entry implies `charges_work`.
   std::shared_ptr<topology::SatelliteMeshCache> mesh_cache =
       std::make_shared<topology::SatelliteMeshCache>();
 };
@@ -73,6 +76,21 @@ class VirtualProcess final : private NodeContext {
   /// The datagrams sent so far. The caller moves them to their next hops and clears the vector.
   std::vector<Datagram>& get_outbox() { return outbox_; }
 
+  // The interface of `CpuGroup`, which calls these instead of `run_until`.
+  const VirtualCpu& get_cpu() const { return cpu_; }
+  void join_cpu_group(double cpu_speed);
+  void leave_cpu_group();
+  void set_expected_speed(double speed) { cpu_.set_expected_speed(speed); }
+  /// Is `infinite_time` while the event loop has work segments.
+  Time get_next_start_time() const;
+  /// Handles one event. `start` is at least `get_next_start_time()`.
+  void run_event(Time start);
+  void complete_segment(std::size_t thread_index, Time now);
+  /// Moves the datagrams that leave before `end` to the outbox.
+  void release_departures(Time end);
+  /// Returns how many datagrams were lost to a full socket buffer or input queue.
+  std::uint64_t get_input_drop_count() const { return inbox_.get_drop_count(); }
+
   /// Requires that all events before `now` have been handled.
   void execute_command(const FaultCommand& command, Time now);
   /// As `execute_command`, for a `function` that calls the running node, like its launcher.
@@ -90,6 +108,7 @@ class VirtualProcess final : private NodeContext {
     Time time = infinite_time;
     Envelope envelope;
     std::string payload;
+    std::uint64_t segment_count = 0;  ///< It also waits for so many completed work segments.
   };
 
   Time get_time() override { return get_true_time() + clock_offset_; }
@@ -106,9 +125,10 @@ class VirtualProcess final : private NodeContext {
   RecordSink& get_history() override { return history_.get_sink(); }
 
   Time get_next_due_time() const;
-  Time get_next_start_time() const;
+  Time get_next_departure_time() const;
   void handle_next_event();
-  void release_departures(Time end);
+  void record_lag();
+  void charge_wake_up(const Datagram& datagram);
   template <typename Function>
   void call_node(Function&& function);
   void charge_datagram(std::string_view payload);
@@ -137,6 +157,9 @@ class VirtualProcess final : private NodeContext {
   Time busy_end_ = Time::min();  ///< Of the last call.
   Duration clock_offset_{};
   Time timer_;  ///< The true time of the node's timer, or of its start.
+  /// When the last event was due, until its lag is recorded.
+  std::optional<Time> lag_start_;
+  Time next_wake_up_ = Time::min();  ///< Datagrams before it share the previous wake-up.
   int immediate_timer_count_ = 0;
   int event_datagram_count_ = 0;  ///< Received and sent in the current event.
 

@@ -17,12 +17,21 @@ namespace {
 /// One epoch of the 2 s limit.
 constexpr int limit_step_percent = 5;
 
+/// Returns the rest of each line of `toml` after `prefix`.
+std::vector<std::string> list_line_values(const std::string& toml, std::string_view prefix) {
+  std::vector<std::string> values;
+  for (std::size_t start = 0; (start = toml.find(prefix, start)) != std::string::npos;) {
+    start += prefix.size();
+    values.push_back(toml.substr(start, toml.find('\n', start) - start));
+  }
+  return values;
+}
+
 SimulationOptions parse_options(const std::string& toml) {
   SimulationOptions options{.charges_work = toml.find(charged_work_line) != std::string::npos};
-  const std::size_t line_start = toml.find(policy_prefix);
-  if (line_start == std::string::npos) return options;
-  const std::size_t start = line_start + policy_prefix.size();
-  options.policy = toml.substr(start, toml.find('\n', start) - start);
+  for (const std::string& policy : list_line_values(toml, policy_prefix)) options.policy = policy;
+  for (const std::string& text : list_line_values(toml, cpu_group_prefix))
+    options.cpu_groups.push_back(simulator::parse_cpu_group(text));
   return options;
 }
 

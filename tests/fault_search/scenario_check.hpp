@@ -19,6 +19,8 @@ inline constexpr Duration cpu_recovery_duration = 3s;
 inline constexpr std::string_view policy_prefix = "# policy: ";
 /// With this comment line, computation takes virtual time also without a `slow_cpu` fault.
 inline constexpr std::string_view charged_work_line = "# charge work";
+/// Each such comment line has one argument of `skylease simulate --shared-cpus`.
+inline constexpr std::string_view cpu_group_prefix = "# shared CPUs: ";
 /// A scenario with this comment line has one failure and no other cause of a shortage. It fails
 /// with `suspended_after_failure` if a protected minimum is suspended for over 2 s.
 inline constexpr std::string_view single_failure_line = "# single failure";

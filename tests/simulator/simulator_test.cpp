@@ -64,9 +64,11 @@ TEST(SimulatorTest, StarvedHistoryDoesNotDependOnTheThreadCount) {
     action = "kill"
     target = "controller:*"
     duration_s = 0.2)"));
+  std::vector<simulator::CpuGroupSpec> cpu_groups;
   const auto record_files = [&](int thread_count) {
     const RunHistory history =
-        simulate_deployment(deployment, {.thread_count = thread_count}).history;
+        simulate_deployment(deployment, {.thread_count = thread_count, .cpu_groups = cpu_groups})
+            .history;
     EXPECT_THAT(history.summary.invalid_reasons, testing::IsEmpty());
     EXPECT_GT(history.summary.cpu_cores.controllers, 0);
     std::vector<std::string> contents(history.files.size());
@@ -76,6 +78,12 @@ TEST(SimulatorTest, StarvedHistoryDoesNotDependOnTheThreadCount) {
   const std::vector<std::string> expected = record_files(1);
   EXPECT_TRUE(record_files(2) == expected);
   EXPECT_TRUE(record_files(4) == expected);
+
+  cpu_groups = {simulator::parse_cpu_group("controller,gateway=1x0.05@0.5-4"),
+                simulator::parse_cpu_group("access-node=2x0.02")};
+  const std::vector<std::string> expected_with_groups = record_files(1);
+  EXPECT_FALSE(expected_with_groups == expected);
+  EXPECT_TRUE(record_files(4) == expected_with_groups);
 }
 
 Verdict check_simulation(const Deployment& deployment, const RunHistory& history) {

@@ -36,11 +36,6 @@ constexpr Duration max_sleep = 1h;
 constexpr Duration trim_interval = 20s;
 constexpr Duration replica_trim_interval = 5s;
 
-/// A busy node handles datagrams once per interval instead of waking for each one.
-Duration get_batch_interval(Role role) {
-  return role == Role::gateway || role == Role::terminal_host ? 5ms : 1ms;
-}
-
 Time round_up_time(Time time, Duration interval) {
   return time == infinite_time ? time : time + (interval - time % interval) % interval;
 }
