@@ -15,6 +15,7 @@
 #include "fault_search/cpu_load_generator.hpp"
 #include "fault_search/layout_generator.hpp"
 #include "fault_search/lowered_limits.hpp"
+#include "fault_search/overload_generator.hpp"
 #include "fault_search/payload_generator.hpp"
 #include "fault_search/realistic_generator.hpp"
 #include "fault_search/search.hpp"
@@ -73,6 +74,8 @@ std::string generate_class_scenario(std::string_view class_name, std::uint64_t s
     return generate_contract_scenario(seed, /*has_fault=*/max_fault_count > 0);
   if (class_name == "clocks") return generate_clock_scenario(seed, max_fault_count);
   if (class_name == "starved") return generate_starved_scenario(seed, max_fault_count);
+  if (class_name == "overload")
+    return generate_overload_scenario(seed, /*has_trigger=*/max_fault_count > 0);
   if (class_name == "dense") return generate_dense_scenario(seed, max_fault_count);
   if (class_name == "low-limits") {
     return generate_limit_divisors(seed) + generate_small_scenario(seed, max_fault_count);
@@ -88,7 +91,9 @@ std::string generate_scenario(std::string_view class_name, std::uint64_t seed,
   const std::string toml = generate_class_scenario(class_name, seed, arguments.max_fault_count);
   // Minimizing removes the lines after an entry, so this one precedes all entries.
   const std::string header = arguments.charges_work ? fmt::format("{}\n", charged_work_line) : "";
-  return header + toml + generate_layout_changes(toml, seed, arguments.change_share);
+  // The CPU of an `overload` scenario has no room for further replicas.
+  const double change_share = class_name == "overload" ? 0 : arguments.change_share;
+  return header + toml + generate_layout_changes(toml, seed, change_share);
 }
 
 /// Returns true if every seed passes.
@@ -133,10 +138,12 @@ void add_options(CLI::App& app, Arguments& arguments) {
   CLI::Option* class_option =
       app.add_option("--class", arguments.class_names, "Scenario classes; each is reported apart")
           ->delimiter(',')
-          ->check(CLI::IsMember({"small", "low-limits", "clocks", "no-fault", "single", "several",
-                                 "starved", "dense", "backhaul", "backhaul-single", "payloads",
-                                 "payloads-single", "payloads-uplink", "uplink", "uplink-single",
-                                 "bookings", "bookings-single", "contracts", "contracts-single"}));
+          ->check(CLI::IsMember(
+              {"small",           "low-limits",      "clocks",          "no-fault",
+               "single",          "several",         "starved",         "overload",
+               "dense",           "backhaul",        "backhaul-single", "payloads",
+               "payloads-single", "payloads-uplink", "uplink",          "uplink-single",
+               "bookings",        "bookings-single", "contracts",       "contracts-single"}));
   app.add_option("--seed", arguments.first_seed, "First seed");
   CLI::Option* count_option =
       app.add_option("--count", arguments.seed_count, "Number of seeds per class")

@@ -8,6 +8,7 @@
 #include "checker/records/admission_history.hpp"
 #include "core/errors.hpp"
 #include "fault_search/lowered_limits.hpp"
+#include "fault_search/overload_check.hpp"
 #include "history/history_reader.hpp"
 #include "simulator/simulator.hpp"
 
@@ -206,7 +207,8 @@ CheckResult check_scenario(const ScenarioSource& source, int limit_percent) {
   scenario.run.seed = source.seed.value_or(scenario.run.seed);
   scenario.tunables.load_limits = parse_load_limits(source.toml);
   const Deployment deployment(std::move(scenario));
-  SimulationResult simulation = simulate_deployment(deployment, parse_options(source.toml));
+  const SimulationOptions options = parse_options(source.toml);
+  SimulationResult simulation = simulate_deployment(deployment, options);
   if (const std::vector<std::string>& failures = simulation.node_failures; !failures.empty()) {
     return {{{"node_exception", failures.size()}}, failures.front()};
   }
@@ -219,6 +221,8 @@ CheckResult check_scenario(const ScenarioSource& source, int limit_percent) {
   }
   if (source.toml.find(single_failure_line) != std::string::npos)
     check_protection(simulation.history, result);
+  if (source.toml.find(fmt::format("{}\n", overload_line)) != std::string::npos)
+    check_overload(deployment.scenario, options.cpu_groups, simulation.history, result);
   return result;
 }
 

@@ -33,7 +33,8 @@ struct ScenarioSource {
 
 struct CheckResult {
   /// The nonzero violation counters, `unserved_after_healing`, `leaderless_after_healing`,
-  /// `suspended_after_failure` and `node_exception`. Empty if the check passed.
+  /// `suspended_after_failure`, `node_exception` and those of `check_overload`. Empty if the check
+  /// passed.
   std::map<std::string, std::uint64_t> counters;
   std::string first_description;  ///< Of the earliest violation.
   std::string verdict;
