@@ -369,6 +369,8 @@ class AccessNode final : public Node, public BeamInspector {
                           message.time_response().draining());
       paths_.handle_reply(to_id<GatewayId>(envelope.source.index), *round_trip,
                           Time{message.time_response().time_us()});
+      paths_.handle_timeout_extension(to_id<GatewayId>(envelope.source.index),
+                                      1ms * message.time_response().timeout_extension_ms());
     }
     handle_time_response(envelope, message);
     return true;

@@ -102,6 +102,12 @@ void GatewayPaths::note_cpu_shortage() {
   loss_expiry_ = Time::min();
 }
 
+void GatewayPaths::handle_timeout_extension(GatewayId gateway, Duration extension) {
+  if (extension == 0ms || gateway != active_) return;
+  gateway_overload_.add_announcement(extension, self_.context.get_time());
+  note_cpu_shortage();
+}
+
 Epoch GatewayPaths::get_tolerated_epochs() const {
   return has_cpu_shortage() ? shortage_silence_epochs : 0;
 }

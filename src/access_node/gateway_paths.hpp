@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "access_node/identity.hpp"
+#include "core/overload_monitor.hpp"
 #include "protocol/epoch_clock.hpp"
 
 namespace skylease::access_node {
@@ -24,6 +25,8 @@ class GatewayPaths {
   void set_draining(GatewayId gateway, bool is_draining);
   /// `gateway_time` is the cluster time at which the gateway replied.
   void handle_reply(GatewayId gateway, Duration round_trip, Time gateway_time);
+  /// Call after `handle_reply` with the extension that the reply announces.
+  void handle_timeout_extension(GatewayId gateway, Duration extension);
   /// Discards the counts of silent epochs, which say nothing about the time after a sleep.
   void suspend_probing();
 
@@ -41,6 +44,10 @@ class GatewayPaths {
   }
   /// True if further probes would prolong an overload of the gateways.
   bool is_overloaded() const { return self_.context.get_time() < overload_expiry_; }
+  /// Returns how much longer than usual a round trip can take, because its gateway is overloaded.
+  Duration get_timeout_extension() const {
+    return gateway_overload_.get_announced_extension(self_.context.get_time());
+  }
   GatewayId get_active_gateway() const { return active_; }
   /// True if the active gateway has replied since the node last slept.
   bool is_active_confirmed() const { return active_confirmed_; }
@@ -109,6 +116,7 @@ class GatewayPaths {
   Duration min_round_trip_ = Duration::max();
   Time lateness_start_ = infinite_time;  ///< Since when every reply has been late.
   Time overload_expiry_ = Time::min();
+  OverloadMonitor gateway_overload_;
   Time shortage_expiry_ = Time::min();
   Time next_review_time_;
   std::size_t search_rank_ = 0;

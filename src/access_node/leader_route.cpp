@@ -66,19 +66,25 @@ void LeaderRoute::expect_reply() {
 void LeaderRoute::note_downlink() { awaiting_receipt_since_.reset(); }
 
 void LeaderRoute::note_offer(ControllerId replica) {
-  offer_expiries_[replica] =
-      self_.context.get_time() + offer_lifetime * get_backoff_factor(self_.network, self_.limits);
+  offer_expiries_[replica] = self_.context.get_time() +
+                             offer_lifetime * get_backoff_factor(self_.network, self_.limits) +
+                             get_timeout_extension();
 }
 
 bool LeaderRoute::has_input_backlog() const {
   return self_.context.get_input_delay() > epoch_duration;
 }
 
+Duration LeaderRoute::get_timeout_extension() const {
+  return std::max(leader_overload_.get_announced_extension(self_.context.get_time()),
+                  get_gateway_extension());
+}
+
 bool LeaderRoute::is_path_in_doubt() const {
   if (has_input_backlog()) return false;
   return reply_overdue_ || hello_count_ > 0 ||
-         (awaiting_receipt_since_ &&
-          self_.context.get_time() - *awaiting_receipt_since_ >= downlink_timeout);
+         (awaiting_receipt_since_ && self_.context.get_time() - *awaiting_receipt_since_ >=
+                                         downlink_timeout + get_timeout_extension());
 }
 
 GatewayId LeaderRoute::select_gateway() const {
@@ -97,7 +103,8 @@ void LeaderRoute::send_message(const std::string& payload, bool is_urgent) {
   if (now < detour_expiry_ && gateway != last_heard_gateway_) {
     self_.context.send_message({to_address(self_.id), *leader_, last_heard_gateway_}, payload);
   } else if ((is_urgent || is_path_in_doubt()) && now >= next_copy_time_) {
-    next_copy_time_ = now + uplink_copy_interval * get_backoff_factor(self_.network, self_.limits);
+    next_copy_time_ = now + uplink_copy_interval * get_backoff_factor(self_.network, self_.limits) +
+                      get_timeout_extension();
     send_copy(payload, gateway);
   }
 }
@@ -130,9 +137,13 @@ void LeaderRoute::copy_overdue_uplink(const std::string& payload) {
 }
 
 void LeaderRoute::send_to_followers(const std::string& payload) {
-  const GatewayId gateway = paths_.get_gateway_for_attempt(overdue_copy_count_++);
-  for (const ControllerId replica : self_.network.get_region(region_).replicas) {
-    if (to_address(replica) == leader_) continue;
+  const std::vector<ControllerId>& replicas = self_.network.get_region(region_).replicas;
+  const std::size_t attempt = overdue_copy_count_++;
+  const GatewayId gateway = paths_.get_gateway_for_attempt(attempt);
+  const ControllerId next_replica = replicas[(to_index(self_.id) + attempt) % replicas.size()];
+  const bool is_overloaded = get_timeout_extension() > 0ms;
+  for (const ControllerId replica : replicas) {
+    if (to_address(replica) == leader_ || (is_overloaded && replica != next_replica)) continue;
     self_.context.send_message({to_address(self_.id), to_address(replica), gateway}, payload);
   }
 }
@@ -151,9 +162,12 @@ Time LeaderRoute::get_hello_time(bool has_leases) const {
   // No leader could answer a node that hears no gateway, so its Hello would only cause handovers.
   if ((!has_leases && !unanswered_since_) || !paths_.is_connected()) return infinite_time;
   if (reply_overdue_) return std::max(last_heard_time_, next_hello_time_);
+  const Duration extension = get_timeout_extension();
   const Time receipt_deadline =
-      unanswered_since_ ? *unanswered_since_ + (leader_ ? downlink_timeout : 0us) : infinite_time;
-  const Time plan_deadline = has_leases ? last_heard_time_ + leader_timeout : infinite_time;
+      unanswered_since_ ? *unanswered_since_ + (leader_ ? downlink_timeout + extension : 0us)
+                        : infinite_time;
+  const Time plan_deadline =
+      has_leases ? last_heard_time_ + leader_timeout + extension : infinite_time;
   return std::max(std::min(receipt_deadline, plan_deadline), next_hello_time_);
 }
 
@@ -179,7 +193,8 @@ void LeaderRoute::send_hello(Term term, std::uint64_t session, bool has_claims) 
   int factor =
       hello_count_ < prompt_hello_count ? 1 : get_backoff_factor(self_.network, self_.limits);
   if (hello_count_ >= election_hello_count && offer_expiries_.empty()) factor *= 2;
-  next_hello_time_ = now + factor * (hello.urgent() ? urgent_hello_interval : hello_interval);
+  next_hello_time_ = now + factor * (hello.urgent() ? urgent_hello_interval : hello_interval) +
+                     get_timeout_extension();
 }
 
 }  // namespace skylease::access_node

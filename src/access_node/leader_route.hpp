@@ -25,6 +25,12 @@ class LeaderRoute {
   /// Notes a message which shows that the leader does not hear this node. A Hello is due at once.
   void note_overdue_reply(const Envelope& envelope);
 
+  /// Notes the extension that the leader announces.
+  void note_timeout_extension(Duration extension) {
+    leader_overload_.add_announcement(extension, self_.context.get_time());
+  }
+  Duration get_gateway_extension() const { return paths_.get_timeout_extension(); }
+
   void note_downlink();
   /// Searches for the leader unless it is heard soon, as after an uplink.
   void expect_reply();
@@ -36,6 +42,7 @@ class LeaderRoute {
   /// Returns false if the uplink expired unread, or no leader is known and the queue is full.
   bool forward_uplink(std::string payload, bool is_urgent);
   /// Unless a leader answers, sends an uplink with overdue requests to the other replicas too.
+  /// Under overload, each uplink goes to only one of them.
   void copy_overdue_uplink(const std::string& payload);
   void expire_uplinks();
   bool has_recent_uplink() const { return last_uplink_time_.has_value(); }
@@ -54,6 +61,8 @@ class LeaderRoute {
   void send_to_followers(const std::string& payload);
   /// True if unread datagrams can explain a missing reply, to which a search would only add.
   bool has_input_backlog() const;
+  /// Returns how much later than usual an overloaded leader or gateway can reply.
+  Duration get_timeout_extension() const;
   bool is_path_in_doubt() const;
   GatewayId select_gateway() const;
   /// Sends to the leader through the gateways other than `used_gateway`, each in turn.
@@ -68,6 +77,8 @@ class LeaderRoute {
   GatewayId last_heard_gateway_{};
   /// Until then the active gateway is presumed to be cut from the leader.
   Time detour_expiry_ = Time::min();
+
+  OverloadMonitor leader_overload_;
 
   std::size_t copy_count_ = 0;
   std::size_t overdue_copy_count_ = 0;

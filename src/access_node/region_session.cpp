@@ -141,6 +141,7 @@ void RegionSession::handle_segment(const Envelope& envelope, const wire::Session
     return;
   }
   if (is_provisional()) accept_term();
+  route_.note_timeout_extension(1ms * segment.timeout_extension_ms());
   if (segment.reply_overdue() && shared_.serving) {
     route_.note_overdue_reply(envelope);
   } else {
@@ -283,6 +284,7 @@ void RegionSession::send_segment(wire::StreamSegment segment) {
   body.set_session(open_id_.second);
   body.set_incarnation(self_.incarnation);
   body.set_draining(shared_.draining);
+  body.set_timeout_extension_ms(route_.get_gateway_extension() / 1ms);
   *body.mutable_segment() = std::move(segment);
   std::vector<ForeignLoad> loads = shared_.links.get_foreign_loads(region_);
   shared_.links.add_backhaul_loads(self_.network.get_beam_count(self_.id), loads);

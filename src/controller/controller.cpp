@@ -12,6 +12,7 @@
 #include "controller/succession.hpp"
 #include "controller/warm_planner.hpp"
 #include "core/timing.hpp"
+#include "protocol/input_limits.hpp"
 
 namespace skylease {
 namespace controller {
@@ -42,6 +43,12 @@ class Controller final : public Node, private raft::Host {
         next_status_log_time_(context.get_time() + status_log_interval) {}
 
   void handle_message(const Envelope& envelope, std::string_view payload) override {
+    const Duration input_delay = environment_.context.get_input_delay();
+    environment_.overload.add_delay(input_delay, environment_.get_time());
+    if (input_delay > get_max_bulk_delay(Role::controller) && is_bulk_message(envelope, payload)) {
+      ++environment_.counters.dropped_uplinks;
+      return;
+    }
     if (envelope.source.role == Role::registry) {
       environment_.counters.malformed_messages +=
           leadership_ &&
@@ -148,6 +155,7 @@ class Controller final : public Node, private raft::Host {
             {"data_lost", replica_.is_data_lost()},
             {"clock_unconfirmed", !clock_.is_confirmed()},
             {"term", replica_.get_term()},
+            {"timeout_extension_seconds", to_seconds(replica_.get_timeout_extension())},
             {"last_log_term", replica_.get_last_position().first},
             {"last_log_index", replica_.get_last_position().second},
             {"last_leader_term", last_leader_term_},

@@ -4,6 +4,7 @@
 #include "controller/incarnation_table.hpp"
 #include "controller/ledger.hpp"
 #include "core/node.hpp"
+#include "core/overload_monitor.hpp"
 #include "protocol/messages.pb.h"
 #include "raft/replica.hpp"
 #include "scheduler/view_cache.hpp"
@@ -36,6 +37,8 @@ struct Environment {
   scheduler::ViewCache& views;
   Counters counters;
   IncarnationTable incarnations;
+  /// Has this replica's input delays, and the announcements of gateways.
+  OverloadMonitor overload;
 
   const LoadLimits& get_limits() const { return options.tunables.load_limits; }
   Time get_time() const { return context.get_time(); }

@@ -10,7 +10,7 @@ constexpr Duration isolation_timeout = 3s;
 
 }  // namespace
 
-GatewayMonitor::GatewayMonitor(const Environment& environment)
+GatewayMonitor::GatewayMonitor(Environment& environment)
     : environment_(environment),
       nonce_base_(environment.context.draw_random()),
       gateway_(to_id<GatewayId>(environment.options.address.index %
@@ -55,7 +55,13 @@ bool GatewayMonitor::handle_response(GatewayId gateway, const wire::TimeResponse
   if (Duration(round_trip_us) > gateway_contact_timeout)
     congestion_end_ = now + gateway_congestion_lifetime;
   gateway_ = gateway;
+  environment_.overload.add_announcement(1ms * response.timeout_extension_ms(), now);
   return true;
+}
+
+Duration GatewayMonitor::get_silence() const {
+  return environment_.get_input_time() - last_reply_time_ -
+         environment_.overload.get_extension(environment_.get_time());
 }
 
 bool GatewayMonitor::has_contact() const { return get_silence() < gateway_contact_timeout; }

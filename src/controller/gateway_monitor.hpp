@@ -8,7 +8,7 @@ namespace skylease::controller {
 /// Only round trips count, because a cut can affect one direction.
 class GatewayMonitor {
  public:
-  explicit GatewayMonitor(const Environment& environment);
+  explicit GatewayMonitor(Environment& environment);
 
   void send_probes();
   Time get_next_probe_time() const { return next_probe_time_; }
@@ -28,10 +28,11 @@ class GatewayMonitor {
   bool is_congested() const { return environment_.get_time() < congestion_end_; }
 
  private:
-  Duration get_silence() const { return environment_.get_input_time() - last_reply_time_; }
+  /// Omits the part that an overload of this replica or of the gateways explains.
+  Duration get_silence() const;
   void send_probe(GatewayId gateway) const;
 
-  const Environment& environment_;
+  Environment& environment_;
   /// A probe's nonce is this value plus its send time in microseconds.
   std::uint64_t nonce_base_;
   GatewayId gateway_;  ///< The last one that replied.

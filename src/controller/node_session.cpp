@@ -99,6 +99,7 @@ void NodeSession::handle_segment(const wire::SessionSegment& message, GatewayId 
     return;
   }
   gateway_ = gateway;
+  gateway_overload_.add_announcement(1ms * message.timeout_extension_ms(), environment_.get_time());
   // The session timeout starts with the first segment, even if that overtook an earlier one.
   if (!state_.incarnation) last_reply_time_ = environment_.get_time();
   state_.incarnation = message.incarnation();
@@ -171,7 +172,15 @@ void NodeSession::confirm_passes() {
 
 bool NodeSession::is_responsive(Time now) const {
   return state_.connected && (state_.pending_passes.empty() ||
-                              now - state_.pending_passes.front().sent < unresponsive_timeout);
+                              now - state_.pending_passes.front().sent < unresponsive_timeout ||
+                              now - state_.pending_passes.front().sent <
+                                  unresponsive_timeout + get_timeout_extension());
+}
+
+Duration NodeSession::get_timeout_extension() const {
+  const Time now = environment_.get_time();
+  return std::max(gateway_overload_.get_announced_extension(now),
+                  environment_.overload.get_announced_extension(now));
 }
 
 bool NodeSession::is_reading_leases(Time now) const {
@@ -193,7 +202,9 @@ void NodeSession::handle_timer(Time now) {
     const auto& passes = state_.pending_passes;
     awaited_since = std::max(awaited_since, passes.empty() ? now : passes.front().sent);
   }
-  if (state_.incarnation && now - awaited_since > session_timeout) restart_session();
+  if (state_.incarnation && now - awaited_since > session_timeout &&
+      now - awaited_since > session_timeout + get_timeout_extension())
+    restart_session();
   if (state_.connected) {
     planner_.set_responsive(node_, is_responsive(now));
   } else if (!state_.incarnation) {
@@ -222,7 +233,8 @@ void NodeSession::send_fence() {
   const int factor = ++state_.fence_count < prompt_fence_count
                          ? 1
                          : get_backoff_factor(environment_.network, environment_.get_limits());
-  state_.next_fence_time = environment_.get_time() + factor * max_round_trip;
+  state_.next_fence_time =
+      environment_.get_time() + factor * max_round_trip + get_timeout_extension();
 }
 
 /// A plan per urgent pass would keep a late node late, so it gets all changes once per epoch.
@@ -313,6 +325,8 @@ void NodeSession::send_segments(bool acknowledge) {
   segment.set_term(environment_.replica.get_term());
   segment.set_session(state_.number);
   segment.set_incarnation(*state_.incarnation);
+  segment.set_timeout_extension_ms(
+      environment_.overload.get_own_extension(environment_.get_time()) / 1ms);
   // A late acknowledgement shows that the path works, and duplicates would delay the node further.
   const Time input_time = environment_.get_input_time();
   const bool path_in_doubt = state_.connected && !is_responsive(input_time) &&

@@ -39,6 +39,8 @@ class NodeSession {
   void send_message(const wire::Message& message, bool is_deferrable = false) const;
 
   bool is_responsive(Time now) const;
+  /// Returns how much longer than usual a reply can take, because gateways are overloaded.
+  Duration get_timeout_extension() const;
   /// Returns when a plan was last acknowledged only after the node counted as unresponsive.
   Time get_late_reply_time() const { return late_reply_time_; }
   /// The same, if all replies had been late for some time. A lossy relay delays only some.
@@ -105,6 +107,7 @@ class NodeSession {
   std::vector<GatewayId> ranked_gateways_;  ///< A prefix of the ranking, extended on demand.
   std::size_t alternative_gateway_index_ = 0;
   GatewayId gateway_;
+  OverloadMonitor gateway_overload_;  ///< Has the announcements that the access node passes on.
   Time last_reply_time_ = Time::min() / 2;
   Time last_offer_reply_time_ = Time::min();
 

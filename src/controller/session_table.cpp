@@ -103,7 +103,10 @@ void SessionTable::handle_unserved_node(const wire::UnservedNode& notice,
                                         std::size_t follower_index) {
   const auto node = to_id<AccessNodeId>(notice.access_node());
   const Time now = environment_.get_time();
-  if (is_handover_harmful(now)) return;
+  if (environment_.overload.get_extension(now) > 0ms || is_handover_harmful(now)) return;
+  if (const NodeSession* session = find_session(node);
+      session && session->get_timeout_extension() > 0ms)
+    return;
   // A new leader reaches access nodes before it has loaded its users and can plan on them.
   const std::size_t reached_count = std::ranges::count_if(sessions_, [&](const auto& entry) {
     return entry.second.session.is_responsive(now) || entry.second.session.can_connect();

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <string_view>
 #include <utility>
 
 #include "core/node.hpp"
+#include "protocol/input_limits.hpp"
 
 namespace skylease {
 
@@ -13,19 +15,19 @@ namespace skylease {
 enum class InputClass : std::uint8_t {
   peer,  ///< Raft must not wait for a flood.
   regular,
+  downlink,  ///< Answers, at a gateway. Plans must not wait behind a flood of refusals.
   /// Requests and reports, whose volume has no bound. Lease reports, claims and the
   /// acknowledgements of plans must not wait behind them.
   uplink
 };
-inline constexpr std::size_t input_class_count = 3;
-
-/// The first byte of a serialized `wire::Message` with an `uplink`: field 1, length-delimited.
-inline constexpr char uplink_message_tag = 1 << 3 | 2;
+inline constexpr std::size_t input_class_count = 4;
 
 /// Returns the class of a message to a node of `role`.
 constexpr InputClass get_input_class(Role role, const Envelope& envelope,
                                      std::string_view payload) {
   if (role == Role::registry && envelope.source.role == Role::registry) return InputClass::peer;
+  if (role == Role::gateway && is_bulk_message(envelope, payload))
+    return payload.starts_with(uplink_message_tag) ? InputClass::uplink : InputClass::downlink;
   if (role != Role::controller) return InputClass::regular;
   if (envelope.source.role != Role::access_node) return InputClass::peer;
   return payload.starts_with(uplink_message_tag) ? InputClass::uplink : InputClass::regular;
@@ -34,6 +36,22 @@ constexpr InputClass get_input_class(Role role, const Envelope& envelope,
 /// A busy node handles datagrams once per interval instead of waking for each one.
 constexpr Duration get_batch_interval(Role role) {
   return role == Role::gateway || role == Role::terminal_host ? 5ms : 1ms;
+}
+
+/// Returns the class of the next message for a node of `role`, given the earliest arrival time in
+/// each class. One must be at most `now`. Expired bulk messages go ahead of regular ones, because
+/// the node only discards them, and its input delay would otherwise grow without a bound.
+constexpr InputClass select_input_class(Role role,
+                                        const std::array<Time, input_class_count>& arrivals,
+                                        Time now) {
+  if (arrivals[to_index(InputClass::peer)] <= now) return InputClass::peer;
+  for (const InputClass bulk_class : {InputClass::downlink, InputClass::uplink}) {
+    if (arrivals[to_index(bulk_class)] < now - get_max_bulk_delay(role)) return bulk_class;
+  }
+  for (const InputClass due_class : {InputClass::regular, InputClass::downlink}) {
+    if (arrivals[to_index(due_class)] <= now) return due_class;
+  }
+  return InputClass::uplink;
 }
 
 /// Decides whether a node's due timer or its waiting messages come first.

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <vector>
 
+#include "core/overload_monitor.hpp"
 #include "core/random.hpp"
 #include "core/timing.hpp"
 #include "gateway/capacity_pool.hpp"
 #include "protocol/epoch_clock.hpp"
+#include "protocol/input_limits.hpp"
 #include "topology/network.hpp"
 
 namespace skylease {
@@ -48,7 +50,11 @@ class Gateway final : public Node {
                                              : std::nullopt) {}
 
   void handle_message(const Envelope& envelope, std::string_view payload) override {
-    if (context_.get_input_delay() > max_gateway_input_delay) {
+    const Duration input_delay = context_.get_input_delay();
+    if (input_delay >= OverloadMonitor::min_delay)
+      overload_.add_delay(input_delay, context_.get_time());
+    if (input_delay > (is_bulk_message(envelope, payload) ? get_max_bulk_delay(Role::gateway)
+                                                          : max_gateway_input_delay)) {
       ++expired_count_;
       return;
     }
@@ -58,6 +64,7 @@ class Gateway final : public Node {
       forwarded_byte_count_ += payload.size();
       return;
     }
+    clock_.set_timeout_extension(overload_.get_own_extension(context_.get_time()));
     wire::Message message;
     if (envelope.destination != self_ || envelope.gateway ||
         !message.ParseFromArray(payload.data(), static_cast<int>(payload.size())) ||
@@ -99,6 +106,8 @@ class Gateway final : public Node {
     metrics.insert({{"forwarded_messages_total", forwarded_count_},
                     {"forwarded_bytes_total", forwarded_byte_count_},
                     {"expired_messages_total", expired_count_},
+                    {"timeout_extension_seconds",
+                     to_seconds(overload_.get_own_extension(context_.get_time()))},
                     {"malformed_messages_total", malformed_count_}});
     pool_.add_metrics(get_epoch(clock_.get_time()), metrics);
     return metrics;
@@ -161,6 +170,7 @@ class Gateway final : public Node {
   gateway::CapacityPool pool_;
   /// The steps of the clock that the leases of `pool_` follow. Absent after a restart.
   std::optional<std::uint64_t> pool_step_count_;
+  OverloadMonitor overload_;
   bool is_draining_ = false;
   Time next_node_request_time_ = Time::min();
   std::uint64_t request_count_ = 0;

@@ -45,13 +45,15 @@ void Election::handle_leader_contact(std::size_t leader_index, Time now) {
 }
 
 void Election::handle_step_down(std::size_t leader_index, Time now) {
-  handle_leader_contact(leader_index, now - election_timeout);
+  handle_leader_contact(leader_index, now - election_timeout - member_.overload_extension);
 }
 
 void Election::handle_request(std::size_t member_index, const wire::Message& message, Time now) {
   const wire::VoteRequest& request = message.vote_request();
   const LogPosition candidate_position{request.last_term(), request.last_index()};
-  const bool has_leader = now < contact_time_ + leader_contact_timeout || expects_to_win(now);
+  const bool has_leader =
+      now < contact_time_ + leader_contact_timeout + member_.overload_extension ||
+      expects_to_win(now);
   const bool is_behind = candidate_position < member_.get_log().get_last_position();
   bool granted = false;
   if (message.term() < member_.get_term() || (request.pre_vote() && has_leader)) {
@@ -104,7 +106,7 @@ void Election::handle_timer(Time now) {
   const std::size_t own_index = member_.options.member_index;
   send_cast_vote(now);
   if (!member_.find_own_slot()) return vote_.reset();
-  if (pre_vote_ ? now >= pre_vote_->start_time + pre_vote_timeout
+  if (pre_vote_ ? now >= pre_vote_->start_time + pre_vote_timeout + member_.overload_extension
                 : now >= get_vote_time() - pre_vote_lead) {
     pre_vote_ = make_ballot(now);
   }
@@ -132,7 +134,7 @@ Time Election::get_vote_time() const {
       !member_.voting && pre_vote_ &&
       std::cmp_greater_equal(std::ranges::count_if(pre_vote_->grants, is_voter),
                              get_majority_count(member_.options.member_count));
-  return deadline_ + candidacy_delay_ + member_.options.timeout_extension +
+  return deadline_ + candidacy_delay_ + member_.get_timeout_extension() +
          (yields_to_voters ? non_voting_candidacy_delay : 0ms);
 }
 
@@ -177,8 +179,12 @@ int Election::get_rank(Time now) const {
   return static_cast<int>(rank);
 }
 
+Duration Election::scale_interval(Duration interval) const {
+  return interval + interval * member_.overload_extension.count() / election_timeout.count();
+}
+
 void Election::restart_timeout(Time now) {
-  deadline_ = now + election_timeout + get_rank(now) * rank_delay;
+  deadline_ = now + election_timeout + get_rank(now) * scale_interval(rank_delay);
   pre_vote_.reset();
 }
 
@@ -219,7 +225,7 @@ void Election::send_cast_vote(Time now) {
 
 void Election::send_requests(Ballot& ballot, bool pre_vote, Time now) {
   if (now < ballot.next_request_time) return;
-  ballot.next_request_time = now + vote_retransmit_interval;
+  ballot.next_request_time = now + scale_interval(vote_retransmit_interval);
   const LogPosition position = member_.get_log().get_last_position();
   wire::Message message;
   wire::VoteRequest& request = *message.mutable_vote_request();

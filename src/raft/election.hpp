@@ -37,7 +37,7 @@ class Election {
   bool is_campaigning(Time now) const { return (pre_vote_ && now >= deadline_) || vote_; }
   /// True from the start of this member's vote until it ends or is overdue.
   bool expects_to_win(Time now) const {
-    return vote_ && now < vote_->start_time + expected_vote_duration;
+    return vote_ && now < vote_->start_time + expected_vote_duration + member_.overload_extension;
   }
   /// True once this member may lead the current term.
   bool is_won() const;
@@ -73,6 +73,8 @@ class Election {
   int get_rank(Time now) const;
   /// Returns the earliest start of a vote that follows a pre-vote.
   Time get_vote_time() const;
+  /// Returns `interval`, lengthened by the factor by which overload lengthens `election_timeout`.
+  Duration scale_interval(Duration interval) const;
   void restart_timeout(Time now);
   void yield_to_candidate(std::size_t candidate_index, Time now);
   bool is_disk_ready() const;

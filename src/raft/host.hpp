@@ -51,7 +51,8 @@ struct Options {
   /// Nothing depends on the group's log yet, so a missing file counts as an old one. This creates a
   /// group without a first start, once all members run.
   bool is_group_unused = false;
-  /// Added to the silence after which a follower campaigns, and a leader steps down.
+  /// Added to the silence after which a follower campaigns, and a leader steps down. Overload can
+  /// raise it; see `AdaptiveTimeouts`.
   Duration timeout_extension{};
 };
 

@@ -27,7 +27,7 @@ bool Leader::has_quorum_contact(Time now) const {
   Tally tally(member_.get_membership());
   tally.add_member(member_.options.member_index, member_.get_status());
   for (const Peer& peer : peers_) {
-    if (peer.is_responsive(now - member_.options.timeout_extension))
+    if (peer.is_responsive(now - member_.get_timeout_extension()))
       tally.add_member(peer.member_index, peer.status);
   }
   return tally.has_quorum();
@@ -324,6 +324,7 @@ void Leader::send_append(const Peer& peer, wire::Append append, Time now) {
   append.set_timestamp_us((now - start_time_).count());
   append.set_round(rounds_.requested);
   append.set_commit_index(member_.get_commit_index());
+  append.set_timeout_extension_ms(member_.timeouts.get_own_extension(now) / 1ms);
   if (!peer.status.voting && is_caught_up(peer.durable_index, peer.barrier_index)) {
     append.set_promoted_incarnation(peer.status.incarnation);
   }

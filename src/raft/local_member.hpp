@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/random.hpp"
+#include "raft/adaptive_timeouts.hpp"
 #include "raft/host.hpp"
 #include "raft/message.hpp"
 #include "raft/storage.hpp"
@@ -27,6 +28,9 @@ struct LocalMember {
     return replaced ? std::nullopt : get_membership().find_slot(options.member_index);
   }
   MemberStatus get_status() const { return {incarnation, voting, storage.is_data_lost()}; }
+  Duration get_timeout_extension() const {
+    return std::max(options.timeout_extension, overload_extension);
+  }
 
   /// Adds the version, the term and this member's status to `message`, and sends it.
   void send_message(std::size_t member_index, wire::Message message) const;
@@ -43,6 +47,9 @@ struct LocalMember {
   bool voting;
   bool declines_leadership = false;  ///< It is to lead only if no other member can.
   Storage storage;
+  AdaptiveTimeouts timeouts;
+  /// That of `timeouts` at the last step.
+  Duration overload_extension{};
   Membership initial_membership = Membership::make_initial(options.member_count);
   /// A committed membership gave this replica's slot to a later member. Its own log never says so.
   bool replaced = false;

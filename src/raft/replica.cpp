@@ -61,6 +61,11 @@ void Replica::State::dispatch_message(std::size_t sender_index, const wire::Mess
                                       Time now) {
   const MemberStatus status = get_sender_status(message);
   group_view.record_status(sender_index, status, now);
+  // A follower hears only one member, so losses explain a longer silence for it.
+  std::optional<Duration> min_silence;
+  if (message.has_append()) min_silence = election_timeout;
+  if (leader) min_silence = leader_contact_timeout;
+  member.timeouts.handle_message(min_silence, now);
   raise_term(message.term(), now);
   if (message.has_append()) {
     handle_append(sender_index, message, now);
@@ -100,6 +105,7 @@ void Replica::State::handle_append(std::size_t sender_index, const wire::Message
     applier.reset_state();
     follower.emplace(member, sender_index, now);
   }
+  member.timeouts.handle_leader_extension(1ms * message.append().timeout_extension_ms(), now);
   election.handle_leader_contact(sender_index, now);
   follower->handle_append(message.append());
   if (message.append().transfer_leadership() && member.voting && member.find_own_slot()) {
@@ -109,7 +115,7 @@ void Replica::State::handle_append(std::size_t sender_index, const wire::Message
 }
 
 void Replica::State::advance_roles(Time now) {
-  if (leader && !leader->has_quorum_contact(now)) {
+  if (leader && !leader->has_quorum_contact(now) && !member.timeouts.has_just_stalled(now)) {
     leader->announce_step_down(now);
     leader.reset();
   }
@@ -131,6 +137,8 @@ void Replica::State::advance_roles(Time now) {
 
 void Replica::State::finish_event(Time now) {
   last_event_time = now;
+  member.timeouts.begin_step(member.find_own_slot().has_value(), now);
+  member.overload_extension = member.timeouts.get_extension(now);
   advance_roles(now);
   applier.apply_committed_entries();
   if (applier.is_compaction_due() && member.host.prepare_snapshot()) {
@@ -162,10 +170,11 @@ Time Replica::get_next_timer() const {
   if (state.applier.get_applied_index() < state.member.get_commit_index()) {
     return state.last_event_time;
   }
-  const Time timer = std::min({state.member.storage.get_next_timer(),
-                               state.leader ? state.leader->get_next_timer()
-                                            : state.election.get_next_timer(state.last_event_time),
-                               state.follower ? state.follower->get_next_timer() : infinite_time});
+  const Time timer =
+      std::min({state.member.storage.get_next_timer(), state.member.timeouts.get_next_timer(),
+                state.leader ? state.leader->get_next_timer()
+                             : state.election.get_next_timer(state.last_event_time),
+                state.follower ? state.follower->get_next_timer() : infinite_time});
   return std::max(timer, state.last_event_time);
 }
 
@@ -209,6 +218,8 @@ bool Replica::is_voting() const { return state_->member.voting; }
 bool Replica::has_spare_voter() const {
   return is_leader() && state_->leader->has_spare_voter(state_->last_event_time);
 }
+
+Duration Replica::get_timeout_extension() const { return state_->member.get_timeout_extension(); }
 
 Term Replica::get_term() const { return state_->member.get_term(); }
 

@@ -51,6 +51,8 @@ class Replica {
   /// True for a leader that has a majority of voters after the failure of any one member. A voter
   /// counts only while it answers and syncs the log in time. For monitoring only.
   bool has_spare_voter() const;
+  /// Returns by how much the timeouts of elections are longer than usual.
+  Duration get_timeout_extension() const;
   Term get_term() const;
   std::optional<std::size_t> get_leader() const;
   /// Returns the previous leader if it was replaced within `failed_leader_timeout`.

@@ -247,6 +247,7 @@ Metrics RegistryNode::get_metrics() const {
       {"disk_stalled", replica_.is_disk_stalled()},
       {"data_lost", replica_.is_data_lost()},
       {"term", replica_.get_term()},
+      {"timeout_extension_seconds", to_seconds(replica_.get_timeout_extension())},
       {"last_log_term", replica_.get_last_position().first},
       {"last_log_index", replica_.get_last_position().second},
       {"customers", table_.get_rows().get_terminal_count()},

@@ -73,8 +73,10 @@ class VirtualInbox {
 
   /// Requires that a datagram has arrived by `now`.
   Datagram pop_datagram(Time now) {
-    return pop_heap_entry(*std::ranges::find_if(
-        heaps_, [&](const Heap& other) { return get_next_arrival(other) <= now; }));
+    std::array<Time, input_class_count> arrivals;
+    std::ranges::transform(heaps_, arrivals.begin(),
+                           [](const Heap& heap) { return get_next_arrival(heap); });
+    return pop_heap_entry(heaps_[to_index(select_input_class(role_, arrivals, now))]);
   }
 
  private:

@@ -105,6 +105,7 @@ void AccessNodeTest::answer_probe(NodeAddress gateway, const wire::TimeRequest& 
   reply.mutable_time_response()->set_time_us((reply_time + gateway_clock_error).count());
   reply.mutable_time_response()->set_synchronized(true);
   reply.mutable_time_response()->set_calibrating(gateways_calibrating);
+  reply.mutable_time_response()->set_timeout_extension_ms(gateway_extension_ms);
   Duration extra_delay = extra_reply_delay;
   if (probe_reorder > 0 && random.draw_bernoulli(probe_reorder))
     extra_delay += from_seconds(random.draw_uniform(0, to_seconds(max_reorder_delay)));

@@ -104,6 +104,7 @@ class AccessNodeTest : public testing::Test {
   Duration extra_reply_delay{};  ///< Of the gateways' time responses.
   double probe_loss = 0;         ///< Of the round trips to gateways.
   double probe_reorder = 0;      ///< The share of replies that are up to `max_reorder_delay` late.
+  std::uint32_t gateway_extension_ms = 0;  ///< The gateways' responses announce it.
   bool gateways_calibrating = false;
   double radio_loss = 0;
   std::map<std::uint32_t, ScriptedHost> hosts;

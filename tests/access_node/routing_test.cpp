@@ -66,6 +66,49 @@ TEST_F(GatewayPathTest, SendsHelloThroughSeveralGatewaysWhenTheLeaderIsSilent) {
   EXPECT_EQ(gateways.size(), 3);
 }
 
+TEST_F(GatewayPathTest, OverloadedLeaderGetsLaterHellosAndOneCopyOfOverdueRequests) {
+  wire::Message plan = make_plan(leader, {});
+  plan.mutable_session_segment()->set_timeout_extension_ms(500);
+  deliver_message(get_address(leader), plan);
+  run_for(949ms);
+  EXPECT_TRUE(select_messages(wire::Message::kHello).empty());
+  run_for(800ms);
+  std::set<Time> times;
+  for (const ObservedMessage& hello : select_messages(wire::Message::kHello))
+    times.insert(hello.time);
+  EXPECT_THAT(times, testing::ElementsAre(1950ms, 2650ms));
+
+  wire::Message message;
+  message.mutable_uplink()->add_overdue_requests(0);
+  const std::size_t replica_count = network.regions[0].replicas.size();
+  for (std::size_t count = 0; count < replica_count; ++count)
+    deliver_message({Role::terminal_host, 0}, message);
+  std::map<NodeAddress, int> uplink_counts;
+  for (const ObservedMessage& uplink : select_messages(wire::Message::kUplink))
+    ++uplink_counts[uplink.envelope.destination];
+  uplink_counts.erase(get_address(leader));
+  EXPECT_EQ(uplink_counts.size(), replica_count - 1);
+  EXPECT_THAT(uplink_counts, testing::Each(testing::Pair(testing::_, 1)));
+}
+
+TEST_F(GatewayPathTest, KeepsAnOverloadedGatewayThroughGapsInItsReplies) {
+  gateway_extension_ms = 800;
+  run_with_leader(1s);
+  const double switch_count = get_metric("gateway_switches_total");
+  messages.clear();
+  for (int count = 0; count < 20; ++count) {
+    dead_gateways = {get_active_gateway()};
+    run_with_leader(300ms);
+    dead_gateways.clear();
+    run_with_leader(700ms);
+  }
+  EXPECT_EQ(get_metric("gateway_switches_total"), switch_count);
+  EXPECT_LT(select_messages(wire::Message::kTimeRequest).size(), 300);
+  dead_gateways = {get_active_gateway()};
+  run_with_leader(cut_detection_time + max_round_trip);
+  EXPECT_FALSE(dead_gateways.contains(get_active_gateway()));
+}
+
 TEST_F(GatewayPathTest, CopiesOneOfABurstOfUrgentUplinksToAnotherGateway) {
   wire::Message message;
   message.mutable_uplink()->set_urgent(true);

@@ -27,7 +27,30 @@ TEST(InputClassTest, ControllerHandlesPeersThenSessionsThenUplinks) {
   EXPECT_EQ(get_input_class(Role::controller, from_node, segment), InputClass::regular);
   EXPECT_EQ(get_input_class(Role::controller, {{Role::controller, 1}, controller}, ""),
             InputClass::peer);
-  EXPECT_EQ(get_input_class(Role::gateway, from_node, uplink), InputClass::regular);
+}
+
+TEST(InputClassTest, GatewayForwardsSessionsThenDownlinksThenUplinks) {
+  const NodeAddress node{Role::access_node, 0};
+  const NodeAddress controller{Role::controller, 0};
+  const auto classify_message = [](const Envelope& envelope, const wire::Message& message) {
+    return get_input_class(Role::gateway, envelope, message.SerializeAsString());
+  };
+  wire::Message message;
+  message.set_assignment(7);
+  message.mutable_uplink()->set_batch("rows");
+  EXPECT_EQ(classify_message({node, controller, GatewayId{0}}, message), InputClass::uplink);
+  message.mutable_downlink()->set_term(1);
+  EXPECT_EQ(classify_message({controller, node, GatewayId{0}}, message), InputClass::downlink);
+  message.mutable_session_segment()->set_term(1);
+  EXPECT_EQ(classify_message({controller, node, GatewayId{0}}, message), InputClass::regular);
+}
+
+TEST(InputClassTest, ExpiredUplinksGoAheadOfAllButPeers) {
+  const std::array<Time, input_class_count> arrivals{3s, 1900ms, infinite_time, 1500ms};
+  EXPECT_EQ(select_input_class(Role::controller, arrivals, 2s), InputClass::regular);
+  EXPECT_EQ(select_input_class(Role::gateway, arrivals, 2s), InputClass::uplink);
+  EXPECT_EQ(select_input_class(Role::controller, arrivals, 2600ms), InputClass::uplink);
+  EXPECT_EQ(select_input_class(Role::controller, arrivals, 3s), InputClass::peer);
 }
 
 TEST(TimerGate, FiresOnlyADueTimer) {

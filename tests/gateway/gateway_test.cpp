@@ -208,5 +208,30 @@ TEST(GatewayTest, DropsAMessageThatExpiredInItsInputQueue) {
   EXPECT_EQ(gateway->get_metrics().at("expired_messages_total"), 1);
 }
 
+TEST(GatewayTest, DropsUplinksFirstAndAnnouncesARecurringDelay) {
+  const Network network = make_test_network();
+  FakeContext context;
+  const auto gateway = make_gateway(network, {to_address(GatewayId{0})}, context);
+  const NodeAddress node{Role::access_node, 0};
+  wire::Message uplink;
+  uplink.mutable_uplink()->set_batch("rows");
+  wire::Message probe;
+  probe.mutable_time_request()->set_nonce(1);
+  context.input_delay = 350ms;
+  std::vector<std::uint32_t> extensions_ms;
+  for (int count = 0; count < 3; ++count) {
+    context.now += 1s;
+    context.messages.clear();
+    gateway->handle_message({node, {Role::controller, 0}, GatewayId{0}},
+                            uplink.SerializeAsString());
+    gateway->handle_message({node, to_address(GatewayId{0})}, probe.SerializeAsString());
+    wire::Message reply;
+    ASSERT_TRUE(reply.ParseFromString(context.messages.at(0).payload));
+    extensions_ms.push_back(reply.time_response().timeout_extension_ms());
+  }
+  EXPECT_EQ(gateway->get_metrics().at("forwarded_messages_total"), 0);
+  EXPECT_EQ(extensions_ms, (std::vector<std::uint32_t>{0, 0, 1000}));
+}
+
 }  // namespace
 }  // namespace skylease

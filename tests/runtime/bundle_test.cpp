@@ -4,7 +4,11 @@
 #include <netinet/in.h>
 #include <poll.h>
 
+#include <latch>
+
+#include "protocol/messages.pb.h"
 #include "runtime/network/bundle_forwarder.hpp"
+#include "runtime/test_cluster.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -91,6 +95,48 @@ TEST(BundleForwarder, KeepsOrderAndPacketSizeAndDropsEntriesWithoutARoute) {
 
   expect_datagrams(receiver, expected, 4);
   EXPECT_TRUE(sender.receive_batch().empty());
+}
+
+TEST(BundleForwarder, DiscardsOnlyBulkDatagramsThatWaitedForIt) {
+  Endpoint destination;
+  Endpoint input;
+  Endpoint output;
+  UdpSocket receiver(bind_socket(destination), max_bundle_bytes);
+  UdpSocket sender(bind_udp_socket({INADDR_LOOPBACK, 0}));
+  std::latch is_stalled(1);
+  std::latch may_continue(1);
+  const BundleForwarder forwarder(bind_socket(input), bind_socket(output),
+                                  [&](Endpoint endpoint) -> std::optional<BundleRoute> {
+                                    if (endpoint == destination) return BundleRoute{endpoint};
+                                    is_stalled.count_down();
+                                    may_continue.wait();
+                                    return std::nullopt;
+                                  });
+  const auto send_bundle = [&](Endpoint endpoint, const std::vector<std::string>& datagrams) {
+    std::string bundle;
+    for (const std::string& bytes : datagrams) append_bundle_entry({endpoint, bytes}, bundle);
+    sender.queue_datagram({input, bundle});
+    sender.flush_datagrams();
+  };
+  send_bundle({}, {"stall"});
+  is_stalled.wait();
+
+  TransportCounters counters;
+  Authenticator authenticator(make_authentication(host), counters);
+  const auto seal_message = [&](const wire::Message& message) {
+    return authenticator.seal_datagram(satellite, uplink, 0s, message.SerializeAsString()).value();
+  };
+  wire::Message requests;
+  requests.mutable_uplink()->set_batch("rows");
+  wire::Message claims;
+  claims.mutable_claim_request();
+  const std::string claim_datagram = seal_message(claims);
+  send_bundle(destination, {seal_message(requests), claim_datagram});
+  std::this_thread::sleep_for(200ms);
+  may_continue.count_down();
+
+  expect_datagrams(receiver, {claim_datagram}, 1);
+  EXPECT_EQ(forwarder.read_drop_count(), 1);
 }
 
 }  // namespace

@@ -86,6 +86,30 @@ TEST_F(TransportTest, PartialBatchDoesNotOvertakeThoseOfTheSenderThread) {
   EXPECT_THAT(received, testing::UnorderedElementsAreArray(sent));
 }
 
+TEST_F(TransportTest, OnlyMessagesBetweenReplicasBypassTheForwarder) {
+  const NodeAddress peer{Role::controller, 1};
+  const std::array nodes{controller, peer, gateway};
+  for (const NodeAddress remote_node : {peer, gateway}) {
+    sockets[remote_node] = bind_udp_socket({INADDR_LOOPBACK + 1, 0});
+    endpoints[remote_node] = get_local_endpoint(sockets[remote_node]);
+  }
+  const FileDescriptor forwarder = bind_udp_socket({INADDR_LOOPBACK, 0});
+  wire::ClusterConfig config = make_cluster_config("", {}, endpoints);
+  config.set_forwarder_port(get_local_endpoint(forwarder).port);
+  Transport sender(network, UdpSocket(std::move(sockets[controller])),
+                   {{controller, derive_credential({1}, controller, nodes)}, config});
+  sender.send_message({controller, gateway}, "probe", 0s);
+  sender.send_message({controller, peer}, "heartbeat", 0s);
+  sender.flush_output(0s);
+  const auto has_input = [](const FileDescriptor& socket, int timeout_ms) {
+    pollfd input{socket.get(), POLLIN};
+    return ::poll(&input, 1, timeout_ms) == 1;
+  };
+  EXPECT_TRUE(has_input(sockets[peer], 10'000));
+  EXPECT_TRUE(has_input(forwarder, 10'000));
+  EXPECT_FALSE(has_input(sockets[gateway], 0));
+}
+
 TEST_F(TransportTest, UplinkWaitsForLaterSessionMessages) {
   Transport sender = make_transport(satellite);
   Transport relay = make_transport(gateway);
@@ -94,12 +118,12 @@ TEST_F(TransportTest, UplinkWaitsForLaterSessionMessages) {
   const std::string uplink_payload(1, uplink_message_tag);
   Time now{};
   for (const std::string& payload : {uplink_payload, std::string("segment")}) {
-    transmit_message(sender, relay, envelope, payload, now += 1s);
-    relay.send_message(envelope, take_payloads(relay, now += 1s).at(0), now);
-    relay.flush_output(now += 1s);
+    transmit_message(sender, relay, envelope, payload, now += 100ms);
+    relay.send_message(envelope, take_payloads(relay, now += 100ms).at(0), now);
+    relay.flush_output(now += 100ms);
     receive_datagrams(receiver, now);
   }
-  EXPECT_THAT(take_payloads(receiver, now + 1s), ElementsAre("segment", uplink_payload));
+  EXPECT_THAT(take_payloads(receiver, now + 100ms), ElementsAre("segment", uplink_payload));
 }
 
 TEST_F(TransportTest, RelayedMessageHasTheConfiguredDelayAndOutlivesItsSender) {

@@ -38,7 +38,7 @@ class HostBundling {
   std::size_t get_confirmed_size(std::uint32_t ipv4_address) const {
     return confirmed_sizes_.at(ipv4_address);
   }
-  /// Returns the packets that were dropped before a forwarder read them.
+  /// Returns the sum of both forwarders' `read_drop_count`.
   std::uint64_t read_drop_count() const;
 
  private:

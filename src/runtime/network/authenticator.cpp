@@ -1,5 +1,6 @@
 #include "runtime/network/authenticator.hpp"
 
+#include "protocol/input_limits.hpp"
 #include "runtime/node_key.hpp"
 
 namespace skylease::runtime {
@@ -28,9 +29,11 @@ std::optional<std::string> Authenticator::seal_datagram(NodeAddress next_hop,
                                                         std::string_view payload) {
   Peer* const peer = find_peer(next_hop);
   if (!peer) return std::nullopt;
-  std::uint64_t& sequence =
-      envelope.is_deferrable ? peer->next_deferrable_sequence : peer->next_sequence;
-  std::string bytes = encode_datagram({envelope, sequence++, arrival, payload});
+  const std::uint64_t flags = (envelope.is_deferrable ? deferrable_sequence_bit : 0) |
+                              (is_bulk_message(envelope, payload) ? bulk_sequence_bit : 0);
+  const std::uint64_t number =
+      options_.first_sequence + peer->sent_counts[flags / bulk_sequence_bit]++;
+  std::string bytes = encode_datagram({envelope, number | flags, arrival, payload});
   cipher_.seal_message(peer->key, bytes, header_bytes);
   return bytes;
 }
@@ -74,8 +77,7 @@ Authenticator::Peer* Authenticator::find_peer(NodeAddress address) {
   if (const auto found = peers_.find(node_key); found != peers_.end()) return &found->second;
   const std::optional<Key> key = find_pair_key(options_.credential, address);
   if (!key) return nullptr;
-  Peer peer{*key, list_secondary_pair_keys(options_.credential, address), options_.first_sequence,
-            options_.first_sequence | deferrable_sequence_bit};
+  Peer peer{*key, list_secondary_pair_keys(options_.credential, address)};
   return &peers_.emplace(node_key, std::move(peer)).first->second;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <optional>
@@ -47,9 +48,9 @@ class Authenticator {
   struct Peer {
     Key key{};
     std::vector<Key> secondary_keys;
-    /// Two counters leave no gaps for the receiver's replay filter to store.
-    std::uint64_t next_sequence = 0;
-    std::uint64_t next_deferrable_sequence = 0;
+    /// By the two flags of a sequence number. Separate counters leave no gaps for the receiver's
+    /// replay filter to store.
+    std::array<std::uint64_t, 4> sent_counts{};
     ReplayFilter replay_filter;
     /// When the peer's token bucket is full again.
     Time refill_time = Time::min();

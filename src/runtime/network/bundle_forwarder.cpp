@@ -5,6 +5,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "core/time.hpp"
+
 namespace skylease::runtime {
 namespace {
 
@@ -13,6 +15,8 @@ constexpr int stop_check_interval_ms = 50;
 /// The datagrams of all nodes wait for this thread, and it needs over half a CPU while 25 nodes are
 /// runnable on each. The scheduler gives it the weight of 87 nodes.
 constexpr int forwarder_niceness = -20;
+/// The forwarder discards older bulk datagrams, so that maps, plans and probes do not wait longer.
+constexpr Duration max_bulk_age = epoch_duration;
 
 /// The incomplete bundle of each next hop.
 class OpenBundles {
@@ -60,7 +64,8 @@ class OpenBundles {
   boost::unordered_flat_map<std::pair<std::uint32_t, std::uint16_t>, OpenBundle> bundles_;
 };
 
-void forward_bundles(const std::stop_token& stop, UdpSocket& input, OpenBundles bundles,
+void forward_bundles(const std::stop_token& stop, UdpSocket& input,
+                     std::atomic<std::uint64_t>& expired_count, OpenBundles bundles,
                      const BundleForwarder::RouteFunction& find_route) {
   // Fails without the privilege, which only costs latency under load.
   ::setpriority(PRIO_PROCESS, ::gettid(), forwarder_niceness);
@@ -70,9 +75,13 @@ void forward_bundles(const std::stop_token& stop, UdpSocket& input, OpenBundles 
     const auto start = std::chrono::steady_clock::now();
     for (bool may_have_more = true;
          may_have_more && std::chrono::steady_clock::now() < start + forwarding_interval;) {
-      const UdpSocket::Batch batch = input.receive_batch();
-      for (const std::string_view packet : batch) {
-        visit_bundle_entries(packet, [&](const BundleEntry& entry) {
+      const UdpSocket::DeferredBatch batch = input.receive_timed_batch();
+      for (const UdpSocket::DeferredPacket& packet : batch) {
+        visit_bundle_entries(packet.bytes, [&](const BundleEntry& entry) {
+          if (packet.age > max_bulk_age && is_bulk_datagram(entry.bytes)) {
+            expired_count.fetch_add(1, std::memory_order_relaxed);
+            return;
+          }
           const std::optional<BundleRoute> route = find_route(entry.destination);
           if (route && entry.bytes.size() <= max_datagram_bytes) bundles.add_entry(*route, entry);
         });
@@ -88,8 +97,10 @@ void forward_bundles(const std::stop_token& stop, UdpSocket& input, OpenBundles 
 
 BundleForwarder::BundleForwarder(FileDescriptor input, FileDescriptor output,
                                  RouteFunction find_route)
-    : input_(std::make_unique<UdpSocket>(std::move(input), max_bundle_bytes)),
-      thread_(forward_bundles, std::ref(*input_), OpenBundles(std::move(output)),
-              std::move(find_route)) {}
+    : input_(std::make_unique<Input>(UdpSocket(std::move(input), max_bundle_bytes))) {
+  input_->socket.enable_timestamps();
+  thread_ = std::jthread(forward_bundles, std::ref(input_->socket), std::ref(input_->expired_count),
+                         OpenBundles(std::move(output)), std::move(find_route));
+}
 
 }  // namespace skylease::runtime

@@ -1,6 +1,7 @@
 // Packs the datagrams between two machines into few packets. See docs/machines.md.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -24,11 +25,21 @@ class BundleForwarder {
 
   BundleForwarder(FileDescriptor input, FileDescriptor output, RouteFunction find_route);
 
-  /// Returns the packets that the kernel dropped because the thread was too far behind.
-  std::uint32_t read_drop_count() const { return input_->read_drop_count(); }
+  /// Returns the packets that the kernel dropped because the thread was too far behind, plus the
+  /// bulk datagrams that the thread discarded for their age.
+  std::uint64_t read_drop_count() const {
+    return input_->socket.read_drop_count() + input_->expired_count;
+  }
 
  private:
-  std::unique_ptr<UdpSocket> input_;
+  struct Input {
+    explicit Input(UdpSocket input_socket) : socket(std::move(input_socket)) {}
+
+    UdpSocket socket;
+    std::atomic<std::uint64_t> expired_count = 0;
+  };
+
+  std::unique_ptr<Input> input_;
   std::jthread thread_;
 };
 

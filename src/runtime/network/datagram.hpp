@@ -20,9 +20,15 @@ inline constexpr std::uint64_t deferrable_sequence_bit = std::uint64_t{1} << 63;
 /// Of the header's byte whose highest bit is `deferrable_sequence_bit`.
 inline constexpr std::size_t deferrable_byte_offset = 19;
 
-/// Reads the header, without authenticating it.
+/// Set likewise for a message for which `is_bulk_message` is true.
+inline constexpr std::uint64_t bulk_sequence_bit = std::uint64_t{1} << 62;
+
+/// These two read the header, without authenticating it.
 inline bool is_deferrable_datagram(std::string_view bytes) {
   return bytes.size() >= header_bytes && (bytes[deferrable_byte_offset] & 0x80) != 0;
+}
+inline bool is_bulk_datagram(std::string_view bytes) {
+  return bytes.size() >= header_bytes && (bytes[deferrable_byte_offset] & 0x40) != 0;
 }
 
 struct Datagram {

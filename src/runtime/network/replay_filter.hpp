@@ -25,7 +25,7 @@ class ReplayFilter {
 
   void close_one_gap();
 
-  /// A sender has two counters, and reordering adds a range to each for a moment.
+  /// A sender has up to four counters, and reordering adds a range for a moment.
   boost::container::small_vector<Range, 4> ranges_;
 };
 

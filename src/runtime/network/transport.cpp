@@ -7,7 +7,6 @@
 
 #include "core/errors.hpp"
 #include "core/outside_datagrams.hpp"
-#include "deployment/event_order.hpp"
 #include "deployment/time_window.hpp"
 #include "history/file_io.hpp"
 #include "runtime/directories/cluster_directory.hpp"
@@ -22,7 +21,7 @@ namespace {
 /// The launcher keeps a datagram with a longer delay, so that it outlives its receiver too.
 constexpr Duration max_receiver_delay = 500ms;
 constexpr Duration max_gateway_delay = 100ms;
-/// Sending this much takes about 10 ms, for which a heartbeat can wait.
+/// Sending this much takes about 10 ms, for which a plan can wait.
 constexpr std::size_t max_unsent_bytes = 2 << 20;
 
 constexpr int max_batch_count = 32;
@@ -63,8 +62,11 @@ Transport::Transport(const Network& network, UdpSocket socket, Options options)
       initial_drop_count_(socket_.read_drop_count()),
       authenticator_(std::move(options.authentication), counters_),
       impairments_(network, address_, generate_seed()) {
-  if (address_.role == Role::controller)
+  if (is_replica(address_.role)) peer_socket_.emplace(socket_.duplicate_socket());
+  if (address_.role == Role::controller) {
     socket_.set_sender_thread(sender_thread_.emplace(max_unsent_bytes));
+    peer_socket_->set_sender_thread(peer_sender_thread_.emplace(max_unsent_bytes));
+  }
   if (address_.role == Role::access_node) socket_.open_deferred_socket();
   if (options.config.forwarder_port() != 0) {
     socket_.set_forwarder(
@@ -91,7 +93,7 @@ void Transport::send_message(const Envelope& envelope, std::string_view payload,
   for (Time arrival : arrivals) {
     arrival += get_relay_adjustment(envelope, address_);
     if (auto bytes = authenticator_.seal_datagram(next_hop, envelope, arrival, payload)) {
-      dispatch_datagram({endpoint->second, std::move(*bytes)}, arrival, now);
+      dispatch_datagram({endpoint->second, std::move(*bytes)}, next_hop.role, arrival, now);
     } else {
       ++counters_.unroutable;
     }
@@ -106,7 +108,8 @@ void Transport::send_outside_datagram(std::string_view payload) {
       {{endpoint.ipv4_address, endpoint.port}, std::string(payload.substr(sizeof endpoint))});
 }
 
-void Transport::dispatch_datagram(OutgoingDatagram datagram, Time arrival, Time now) {
+void Transport::dispatch_datagram(OutgoingDatagram datagram, Role receiver, Time arrival,
+                                  Time now) {
   ++counters_.sent;
   counters_.sent_bytes += datagram.bytes.size();
   const bool is_held = launcher_ && arrival - now > max_receiver_delay;
@@ -124,12 +127,15 @@ void Transport::dispatch_datagram(OutgoingDatagram datagram, Time arrival, Time 
   } else if (waits_at_sender(address_.role, arrival - now) &&
              !is_deferrable_datagram(datagram.bytes)) {
     departures_.push_item(arrival, std::move(datagram));
+  } else if (peer_socket_ && receiver == address_.role) {
+    peer_socket_->queue_datagram(std::move(datagram));
   } else {
     socket_.queue_datagram(std::move(datagram));
   }
 }
 
 void Transport::flush_output(Time now) {
+  if (peer_socket_) peer_socket_->flush_datagrams();
   while (departures_.get_next_time() <= now) socket_.queue_datagram(departures_.pop_item());
   socket_.flush_datagrams();
   flush_captures();
@@ -188,18 +194,19 @@ bool Transport::receive_datagram(std::string_view bytes, Time receive_time) {
 
 DelayQueue<ReceivedMessage>& Transport::get_arrival_queue(const Datagram& datagram) {
   if (is_deferrable(datagram.envelope)) return deferrable_arrivals_;
-  const InputClass input_class =
-      get_input_class(address_.role, datagram.envelope, datagram.payload);
-  if (input_class == InputClass::peer) return peer_arrivals_;
-  return input_class == InputClass::uplink ? uplink_arrivals_ : arrivals_;
+  return arrivals_[to_index(get_input_class(address_.role, datagram.envelope, datagram.payload))];
 }
 
+std::array<Time, input_class_count> Transport::list_next_arrivals() const {
+  std::array<Time, input_class_count> times;
+  std::ranges::transform(arrivals_, times.begin(), &DelayQueue<ReceivedMessage>::get_next_time);
+  return times;
+}
+
+// Only access nodes have deferrable messages, and all their others are regular.
 DelayQueue<ReceivedMessage>& Transport::select_due_queue(Time now) {
-  if (peer_arrivals_.get_next_time() <= now) return peer_arrivals_;
-  DelayQueue<ReceivedMessage>& queue =
-      deferrable_arrivals_.get_next_time() < arrivals_.get_next_time() ? deferrable_arrivals_
-                                                                       : arrivals_;
-  return queue.get_next_time() <= now ? queue : uplink_arrivals_;
+  if (deferrable_arrivals_.get_next_time() < get_next_urgent_arrival()) return deferrable_arrivals_;
+  return arrivals_[to_index(select_input_class(address_.role, list_next_arrivals(), now))];
 }
 
 void Transport::queue_arrival(const Datagram& datagram, Time arrival, bool is_replayed) {
@@ -249,7 +256,8 @@ void Transport::replay_messages(const wire::TimeWindow& window, Time now) {
 
 TransportCounters Transport::get_counters() const {
   TransportCounters counters = counters_;
-  counters.send_errors = socket_.get_send_error_count();
+  counters.send_errors =
+      socket_.get_send_error_count() + (peer_socket_ ? peer_socket_->get_send_error_count() : 0);
   counters.socket_drops = socket_.read_drop_count() - initial_drop_count_;
   return counters;
 }

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <filesystem>
 #include <optional>
 #include <string>
 
+#include "deployment/event_order.hpp"
 #include "deployment/impairments.hpp"
 #include "runtime/launcher/control_channel.hpp"
 #include "runtime/network/authenticator.hpp"
@@ -67,17 +69,12 @@ class Transport {
   bool drain_socket(Time now);
   /// The same for the socket of deferrable datagrams.
   bool drain_deferred_socket(const RunClock& clock);
-  /// Returns the next message whose arrival time is at most `now`. A controller gets those of
-  /// controllers and gateways first. A new leader's lease reports would otherwise delay votes and
-  /// acknowledgements beyond the election timeout.
+  /// Returns the next message whose arrival time is at most `now`, by `select_input_class`.
   std::optional<ReceivedMessage> take_message(Time now);
   Time get_next_arrival() const {
     return std::min(get_next_urgent_arrival(), deferrable_arrivals_.get_next_time());
   }
-  Time get_next_urgent_arrival() const {
-    return std::min({peer_arrivals_.get_next_time(), arrivals_.get_next_time(),
-                     uplink_arrivals_.get_next_time()});
-  }
+  Time get_next_urgent_arrival() const { return std::ranges::min(list_next_arrivals()); }
   /// Queues again the captured messages that were delivered during `window`.
   void replay_messages(const wire::TimeWindow& window, Time now);
 
@@ -89,7 +86,8 @@ class Transport {
     return envelope.is_deferrable && address_.role == Role::access_node;
   }
   void send_outside_datagram(std::string_view payload);
-  void dispatch_datagram(OutgoingDatagram datagram, Time arrival, Time now);
+  void dispatch_datagram(OutgoingDatagram datagram, Role receiver, Time arrival, Time now);
+  std::array<Time, input_class_count> list_next_arrivals() const;
   /// Returns true if the datagram is authentic and not deferrable.
   bool receive_datagram(std::string_view bytes, Time receive_time);
   DelayQueue<ReceivedMessage>& get_arrival_queue(const Datagram& datagram);
@@ -104,16 +102,18 @@ class Transport {
   std::filesystem::path capture_path_;
   ControlChannel* launcher_;
   UdpSocket socket_;
+  /// Of a replica: sends from the same port to those of its role. Raft's messages so wait neither
+  /// behind other output nor in the forwarders, and stay in order, from which Raft infers losses.
+  std::optional<UdpSocket> peer_socket_;
   /// Of a controller, whose event loop would spend a quarter of a burst in `sendmmsg`.
   std::optional<TaskThread> sender_thread_;
+  std::optional<TaskThread> peer_sender_thread_;
   std::uint32_t initial_drop_count_;
   TransportCounters counters_;
   Authenticator authenticator_;
   Impairments impairments_;
   DelayQueue<OutgoingDatagram> departures_;
-  DelayQueue<ReceivedMessage> arrivals_;
-  DelayQueue<ReceivedMessage> peer_arrivals_;
-  DelayQueue<ReceivedMessage> uplink_arrivals_;
+  std::array<DelayQueue<ReceivedMessage>, input_class_count> arrivals_;
   DelayQueue<ReceivedMessage> deferrable_arrivals_;
   Time deferred_socket_empty_time_ = Time::min();
   Time missteering_end_ = Time::min();

@@ -1,6 +1,7 @@
 #include "runtime/network/udp_socket.hpp"
 
 #include <arpa/inet.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/filter.h>
 #include <linux/sock_diag.h>
@@ -130,6 +131,13 @@ UdpSocket::UdpSocket(FileDescriptor socket, std::size_t max_received_bytes)
       own_ipv4_address_(get_local_endpoint(socket_).ipv4_address),
       receive_buffer_(std::make_unique_for_overwrite<char[]>(batch_size * slot_bytes_)) {}
 
+UdpSocket UdpSocket::duplicate_socket() const {
+  UdpSocket duplicate(
+      FileDescriptor(check_system_call(::fcntl(socket_.get(), F_DUPFD_CLOEXEC, 0), "fcntl")));
+  duplicate.has_local_bundles_ = has_local_bundles_;
+  return duplicate;
+}
+
 // The first socket was bound without SO_REUSEPORT, so no other cluster can have the port too.
 void UdpSocket::open_deferred_socket() {
   FileDescriptor socket = create_socket();
@@ -164,10 +172,12 @@ UdpSocket::Batch UdpSocket::receive_packets(const FileDescriptor& socket,
 
 UdpSocket::Batch UdpSocket::receive_batch() { return receive_packets(socket_, {}); }
 
-UdpSocket::DeferredBatch UdpSocket::receive_deferred_batch() {
+void UdpSocket::enable_timestamps() { set_option(socket_, SO_TIMESTAMP, 1); }
+
+UdpSocket::DeferredBatch UdpSocket::receive_timed_packets(const FileDescriptor& socket) {
   static_assert(sizeof(TimestampBuffer) == CMSG_SPACE(sizeof(timeval)));
   std::array<TimestampBuffer, batch_size> timestamps;
-  const Batch packets = receive_packets(deferred_socket_, timestamps);
+  const Batch packets = receive_packets(socket, timestamps);
   const Duration now = packets.empty() ? 0us : read_kernel_wall_clock();
   DeferredBatch batch;
   for (std::size_t index = 0; index < packets.size(); ++index) {

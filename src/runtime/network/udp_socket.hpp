@@ -47,6 +47,9 @@ class UdpSocket {
 
   explicit UdpSocket(FileDescriptor socket, std::size_t max_received_bytes = max_datagram_bytes);
 
+  /// Returns a socket with the same port and its own output queue, which uses no forwarder.
+  UdpSocket duplicate_socket() const;
+
   /// From now on, queued datagrams to one socket of this machine share packets, as bundles.
   void enable_local_bundles() { has_local_bundles_ = true; }
   /// From now on, datagrams to other machines go in bundles to `forwarder`.
@@ -68,7 +71,11 @@ class UdpSocket {
   /// socket is empty. An oversized datagram is truncated to `max_datagram_bytes + 1`.
   Batch receive_batch();
   /// The same for the second socket, with the same buffer.
-  DeferredBatch receive_deferred_batch();
+  DeferredBatch receive_deferred_batch() { return receive_timed_packets(deferred_socket_); }
+  /// From now on, the kernel records the times that `receive_timed_batch` needs.
+  void enable_timestamps();
+  /// As `receive_batch`. Ages are 0 if the kernel has no timestamps.
+  DeferredBatch receive_timed_batch() { return receive_timed_packets(socket_); }
   /// Sends when a batch is full.
   void queue_datagram(OutgoingDatagram datagram);
   /// The same, but never in a bundle.
@@ -89,6 +96,7 @@ class UdpSocket {
   struct TimestampBuffer;
 
   Batch receive_packets(const FileDescriptor& socket, std::span<TimestampBuffer> timestamps);
+  DeferredBatch receive_timed_packets(const FileDescriptor& socket);
   void queue_bundle();
   /// Adds `datagram` to the last queued packet for its destination, if there is one with room.
   bool try_extend_packet(const OutgoingDatagram& datagram);

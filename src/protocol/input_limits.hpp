@@ -1,0 +1,28 @@
+// The messages that an overloaded node or forwarder handles last, and discards first.
+#pragma once
+
+#include <string_view>
+
+#include "core/node.hpp"
+#include "core/timing.hpp"
+
+namespace skylease {
+
+/// The first byte of a serialized `wire::Message` with an `uplink`: field 1, length-delimited.
+inline constexpr char uplink_message_tag = 1 << 3 | 2;
+inline constexpr char downlink_message_tag = 2 << 3 | 2;
+
+/// True for uplinks and downlinks. Their volume has no bound, and hosts recover from their loss.
+constexpr bool is_bulk_message(const Envelope& envelope, std::string_view payload) {
+  return (envelope.source.role == Role::access_node ||
+          envelope.destination.role == Role::access_node) &&
+         (payload.starts_with(uplink_message_tag) || payload.starts_with(downlink_message_tag));
+}
+
+/// Returns the input delay beyond which a gateway or controller discards bulk messages.
+constexpr Duration get_max_bulk_delay(Role role) {
+  return role == Role::gateway ? min_receipt_timeout : uplink_lifetime;
+}
+static_assert(get_max_bulk_delay(Role::gateway) < max_gateway_input_delay);
+
+}  // namespace skylease
