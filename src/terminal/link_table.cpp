@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <boost/range/adaptor/indirected.hpp>
+#include <memory>
 #include <utility>
 
 #include "core/hash_tables.hpp"
@@ -12,13 +13,20 @@
 namespace skylease::terminal {
 namespace {
 
-/// Links are a third of a host's memory, so a terminal keeps no spare capacity beyond this.
-constexpr std::size_t usual_link_count = 2;
 /// A link that a map removes ends this long after the node sent that map.
 constexpr Duration max_radio_delay = 5ms;
 
 auto find_link(Terminal& terminal, AccessNodeId node) {
   return std::ranges::find(terminal.links, node, &Link::node);
+}
+
+/// Frees the heap storage of `links` if they fit inline, which `small_vector` never does itself.
+void shrink_links(Links& links) {
+  if (links.capacity() <= Links::static_capacity || links.size() > Links::static_capacity) return;
+  Links previous = std::move(links);
+  std::destroy_at(&links);
+  std::construct_at(&links, std::move_iterator(previous.begin()),
+                    std::move_iterator(previous.end()));
 }
 
 bool has_free_slot(const Terminal& terminal) {
@@ -180,7 +188,7 @@ Link& LinkTable::find_or_add_link(Terminal& terminal, AccessNodeId node) {
   const auto link = find_link(terminal, node);
   if (link != terminal.links.end()) return *link;
   nodes_.get_node(node).users.insert(terminal.user);
-  terminal.links.reserve(std::max(terminal.links.size() + 1, usual_link_count));
+  terminal.links.reserve(terminal.links.size() + 1);
   return terminal.links.emplace_back(Link{.node = node});
 }
 
@@ -243,7 +251,7 @@ void LinkTable::remove_link(Terminal& terminal, const MapHeader& map) {
   NodeState& node = nodes_.get_node(map.node);
   if (link->has_units()) node.users_with_units.erase(terminal.user);
   terminal.links.erase(link);
-  if (terminal.links.size() >= usual_link_count) terminal.links.shrink_to_fit();
+  shrink_links(terminal.links);
   node.users.erase(terminal.user);
   shrink_if_sparse(node.users);
   shrink_if_sparse(node.users_with_units);
@@ -273,7 +281,10 @@ void LinkTable::drop_unusable_links(Terminal& terminal) {
     if (is_closed(link))
       recorder_.record_discarded_renewal(terminal, link, clock_.get_current_epoch());
   }
-  std::erase_if(terminal.links, is_closed);
+  const auto closed_links = std::ranges::remove_if(terminal.links, is_closed);
+  if (closed_links.empty()) return;
+  terminal.links.erase(closed_links.begin(), closed_links.end());
+  shrink_links(terminal.links);
 }
 
 void LinkTable::drop_excess_links(Terminal& terminal) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/options.hpp>
+#include <boost/container/small_vector.hpp>
 #include <boost/container/vector.hpp>
 #include <cstdint>
 #include <optional>
@@ -41,6 +42,9 @@ struct Link {
 
   bool has_units() const { return !grant.ranges.empty(); }
 };
+
+/// Nearly all terminals have two links. Inline, they share the memory page of their `Terminal`.
+using Links = boost::container::small_vector<Link, 2>;
 
 enum class Phase : std::uint8_t { inactive, requesting, refused, admitted, released };
 
@@ -151,7 +155,7 @@ struct Terminal {
   UserId user{};
   std::uint32_t demand_bps = 0;  ///< A paired rate, which `DemandTable` writes.
   Time demand_change_time = initial_time;
-  std::vector<Link> links;  ///< Written by `LinkTable`.
+  Links links;  ///< Written by `LinkTable`.
   /// A link with units keeps its slot until they expire, so a new link starts no earlier.
   Time last_link_end = initial_time;
   Time last_review = initial_time;

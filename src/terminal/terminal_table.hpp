@@ -92,9 +92,6 @@ class TerminalTable {
   void prefetch_terminals(const Rows& rows, UserGetter get_user = {}) {
     for (const auto& row : rows) prefetch_terminal(std::invoke(get_user, row));
     for (const auto& row : rows) radio_.prefetch_user(std::invoke(get_user, row));
-    for (const auto& row : rows) {
-      for (const Link& link : get_terminal(std::invoke(get_user, row)).links) prefetch_object(link);
-    }
   }
 
   /// Calls `visit(terminal)` for each of `users`, with the prefetching of `prefetch_terminals`.
