@@ -34,7 +34,7 @@ UplinkRouter::Health UplinkRouter::get_health(Path path) {
 
 bool UplinkRouter::keeps_signal(UserId user, AccessNodeId node) const {
   const Epoch test_epoch = get_test_epoch(clock_.get_current_epoch(), uplink_answer_epochs);
-  return radio_.get_cqi(user, node, all_beams, test_epoch) > 0;
+  return radio_.has_signal(user, node, test_epoch);
 }
 
 void UplinkRouter::request_probe(Path path) {

@@ -16,13 +16,12 @@ class LastingSignals {
   struct Entry {
     ShortEpoch end_epoch = min_end_epoch;
     AccessNodeId node{};
-    bool has_penalty = false;  ///< In any interval from now until `end_epoch`.
   };
 
-  /// Returns null unless the signal lasts until `epoch`, which is the current one or later.
-  const Entry* find_entry(AccessNodeId node, Epoch epoch) const {
+  /// True if the signal is known to last until `epoch`, which is the current one or later.
+  bool lasts_until(AccessNodeId node, Epoch epoch) const {
     const auto* const entry = std::ranges::find(entries_, node, &Entry::node);
-    return entry != entries_.end() && epoch < entry->end_epoch ? entry : nullptr;
+    return entry != entries_.end() && epoch < entry->end_epoch;
   }
 
   /// Replaces the entry of the same node, or else the one that ends first.

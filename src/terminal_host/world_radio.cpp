@@ -1,11 +1,9 @@
 #include "terminal_host/world_radio.hpp"
 
 #include <algorithm>
-#include <bit>
 
 #include "core/prefetch.hpp"
-#include "core/random.hpp"
-#include "core/work.hpp"
+#include "radio/link_budget.hpp"
 #include "topology/avoidance.hpp"
 #include "topology/tiles.hpp"
 #include "world/booked_routes.hpp"
@@ -31,16 +29,11 @@ TileId predict_tile(const Vehicle& vehicle, Epoch epoch) {
   return epoch >= motion.tile_expiry_epoch ? motion.next_tile.value_or(vehicle.tile) : vehicle.tile;
 }
 
-Vec3 predict_tile_centre(const Vehicle& vehicle, Epoch epoch) {
+TileSignals::Query make_query(const Vehicle& vehicle, AccessNodeId satellite, BeamMask beams,
+                              Epoch epoch) {
   const TileId tile = predict_tile(vehicle, epoch);
-  return tile == vehicle.tile ? vehicle.tile_centre : get_tile_centre(tile);
-}
-
-/// True if the position of `satellite` jumps in (first_epoch, last_epoch].
-bool has_orbit_update(const Satellite& satellite, Epoch first_epoch, Epoch last_epoch) {
-  return std::ranges::any_of(satellite.updates, [&](const OrbitUpdate& update) {
-    return update.first_epoch > first_epoch && update.first_epoch <= last_epoch;
-  });
+  return {tile, tile == vehicle.tile ? vehicle.tile_centre : get_tile_centre(tile), satellite,
+          beams, epoch};
 }
 
 }  // namespace
@@ -50,7 +43,8 @@ WorldRadio::WorldRadio(const Network& network, const World& world, terminal::Use
       world_(world),
       first_user_(users.first_user),
       tracker_(network, world),
-      coverage_(network) {
+      coverage_(network),
+      signals_(network, coverage_) {
   vehicles_.push_back(make_placeholder_vehicle());
   antennas_.reserve(users.user_count);
   extend_users(users.first_user + users.user_count);
@@ -142,9 +136,7 @@ void WorldRadio::add_booking(const Vehicle& vehicle, terminal::Observation& obse
 
 void WorldRadio::handle_network_change() {
   nearby_nodes_.clear();
-  // Predictions reach further ahead than the shortest lead of a change.
-  frames_.clear();
-  signals_.fill({});
+  signals_.handle_network_change();
   for (Antenna& antenna : antennas_) antenna.lasting_signals = {};
   for (Vehicle& vehicle : vehicles_) {
     if (!vehicle.motion) continue;
@@ -159,8 +151,7 @@ void WorldRadio::set_epoch(Epoch epoch) {
   const Epoch previous_epoch = std::exchange(epoch_, epoch);
   if (previous_epoch == epoch) return;
   if (get_interval_start(previous_epoch) != get_interval_start(epoch)) nearby_nodes_.clear();
-  boost::unordered::erase_if(frames_,
-                             [&](const auto& entry) { return entry.first.second < epoch; });
+  signals_.set_epoch(epoch);
 }
 
 Vehicle& WorldRadio::get_vehicle(UserId user) {
@@ -169,59 +160,8 @@ Vehicle& WorldRadio::get_vehicle(UserId user) {
   return vehicle;
 }
 
-const std::optional<SatelliteFrame>& WorldRadio::get_frame(AccessNodeId satellite, Epoch epoch) {
-  const auto [entry, inserted] = frames_.try_emplace({satellite, epoch});
-  if (inserted)
-    entry->second = compute_satellite_frame(network_, satellite, get_epoch_start(epoch));
-  return entry->second;
-}
-
 void WorldRadio::prefetch_user(UserId user) const {
   prefetch_object(vehicles_[get_antenna(user).vehicle_index]);
-}
-
-float WorldRadio::find_max_penalty_db(const SignalKey& key, const LastingSignals::Entry* lasting) {
-  float max_penalty_db = 0;
-  for (int count = 0; count <= key.interval_count; ++count) {
-    const Epoch epoch = key.epoch - count * avoidance_interval_epochs;
-    if (lasting != nullptr && !lasting->has_penalty && key.epoch >= epoch_ &&
-        epoch < lasting->end_epoch)
-      break;
-    const float penalty_db = coverage_.get_penalty_db(key.tile, key.satellite, epoch);
-    const bool ends_before_rise =
-        penalty_db == avoidance_penalty_db && count > 0 && count == key.interval_count;
-    if (!ends_before_rise) max_penalty_db = std::max(max_penalty_db, penalty_db);
-  }
-  return max_penalty_db;
-}
-
-auto WorldRadio::get_signal(UserId user, AccessNodeId satellite, BeamMask beams, Epoch epoch)
-    -> const CachedSignal& {
-  const Vehicle& vehicle = get_vehicle(user);
-  const auto interval_count = static_cast<std::uint8_t>(
-      std::max<Epoch>(0, (epoch - get_interval_start(epoch_)) / avoidance_interval_epochs));
-  const SignalKey key{epoch, predict_tile(vehicle, epoch), satellite, interval_count, beams};
-  const BeamMask folded_beams = (beams | beams >> 16 | beams >> 32 | beams >> 48) & UINT16_MAX;
-  const std::uint64_t hash =
-      mix_bits((std::uint64_t{to_index(key.tile)} << 44) ^
-               (std::uint64_t{to_index(satellite)} << 28) ^ (folded_beams << 12) ^ epoch);
-  CachedSignal& signal = signals_[hash % signals_.size()];
-  if (signal.key == key) return signal;
-  signal = {key};
-  charge_work(Work::beam_signal);
-  const std::optional<SatelliteFrame>& frame = get_frame(satellite, epoch);
-  if (!frame) return signal;
-  const Vec3 centre = predict_tile_centre(vehicle, epoch);
-  for (BeamMask mask = beams & get_covering_beams(*frame, centre); mask != 0; mask &= mask - 1) {
-    const double snr_db = get_clear_sky_snr_db(*frame, centre, std::countr_zero(mask));
-    signal.snr_db = std::max(snr_db, signal.snr_db.value_or(snr_db));
-  }
-  if (!signal.snr_db) return signal;
-  const float penalty_db =
-      find_max_penalty_db(key, get_antenna(user).lasting_signals.find_entry(satellite, epoch_));
-  signal.snr_db = *signal.snr_db - penalty_db;
-  signal.has_penalty = penalty_db > 0;
-  return signal;
 }
 
 float WorldRadio::get_uplink_loss_db(UserId user) const {
@@ -260,51 +200,55 @@ BeamMask WorldRadio::get_beams(UserId user, AccessNodeId node, Epoch epoch) {
                ? 1
                : 0;
   }
-  const std::optional<SatelliteFrame>& frame = get_frame(node, epoch);
-  const BeamMask beams =
-      frame ? get_covering_beams(*frame, predict_tile_centre(vehicle, epoch)) : 0;
-  const bool is_avoided = beams != 0 && coverage_.get_penalty_db(predict_tile(vehicle, epoch), node,
-                                                                 epoch) == avoidance_penalty_db;
-  return is_avoided ? 0 : beams;
+  return signals_.get_beams(make_query(vehicle, node, terminal::all_beams, epoch));
 }
 
-Cqi WorldRadio::get_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch epoch) {
+Cqi WorldRadio::get_limited_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch epoch,
+                                Cqi limit) {
   Vehicle& vehicle = get_vehicle(user);
   const float loss_db = get_antenna(user).loss_db;
   if (!network_.is_satellite(node)) {
     const GroundCell& cell = network_.get_cell(node);
     if ((beams & 1) == 0 || !cell.lifetime.contains(epoch)) return 0;
-    return get_true_cell_cqi(cell, tracker_.get_position(vehicle, epoch),
-                             loss_db - network_.get_max_receive_gain_db(), vehicle.fade);
+    return std::min(limit,
+                    get_true_cell_cqi(cell, tracker_.get_position(vehicle, epoch),
+                                      loss_db - network_.get_max_receive_gain_db(), vehicle.fade));
   }
-  const std::optional<double> snr_db = get_signal(user, node, beams, epoch).snr_db;
-  return snr_db ? get_true_satellite_cqi(*snr_db, loss_db, vehicle.fade) : 0;
+  const auto to_cqi = [&](double snr_db) {
+    return std::min(limit, get_true_satellite_cqi(snr_db, loss_db, vehicle.fade));
+  };
+  const TileSignals::Query query = make_query(vehicle, node, beams, epoch);
+  const TileSignals::SnrRange range = signals_.estimate_snr(query);
+  const Cqi min_cqi = to_cqi(range.min_db);
+  if (min_cqi == limit || min_cqi == to_cqi(range.max_db)) return min_cqi;
+  return to_cqi(signals_.compute_snr_db(query));
+}
+
+Cqi WorldRadio::get_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch epoch) {
+  return get_limited_cqi(user, node, beams, epoch, max_cqi);
 }
 
 bool WorldRadio::has_signal(UserId user, AccessNodeId node, Epoch epoch) {
-  return (epoch >= epoch_ &&
-          get_antenna(user).lasting_signals.find_entry(node, epoch) != nullptr) ||
-         Radio::has_signal(user, node, epoch);
+  return (epoch >= epoch_ && get_antenna(user).lasting_signals.lasts_until(node, epoch)) ||
+         get_limited_cqi(user, node, terminal::all_beams, epoch, 1) > 0;
 }
 
 bool WorldRadio::has_lasting_signal(UserId user, AccessNodeId node, Epoch epoch, Epoch last_epoch) {
   LastingSignals& signals = get_antenna(user).lasting_signals;
-  if (signals.find_entry(node, last_epoch) != nullptr) return true;
+  if (signals.lasts_until(node, last_epoch)) return true;
+  const auto tolerates_dips = [&](Epoch test_epoch) {
+    return get_limited_cqi(user, node, terminal::all_beams, test_epoch,
+                           terminal::dip_tolerant_cqi) == terminal::dip_tolerant_cqi;
+  };
   // An entry had `dip_tolerant_cqi` at its end, so it can be extended from there.
-  const bool is_lasting =
-      signals.find_entry(node, epoch) != nullptr
-          ? get_cqi(user, node, terminal::all_beams, last_epoch) >= terminal::dip_tolerant_cqi
-          : Radio::has_lasting_signal(user, node, epoch, last_epoch);
-  if (!is_lasting) return false;
+  if (!(signals.lasts_until(node, epoch) || tolerates_dips(epoch)) || !tolerates_dips(last_epoch))
+    return false;
   // The tile and the fade of a fixed user hold until `expiry_epoch`.
   const Vehicle& vehicle = get_vehicle(user);
-  const bool is_satellite = network_.is_satellite(node);
-  if (vehicle.motion ||
-      (is_satellite && has_orbit_update(network_.get_satellite(node), epoch, last_epoch)))
+  if (vehicle.motion || (network_.is_satellite(node) &&
+                         has_orbit_update(network_.get_satellite(node), epoch, last_epoch)))
     return true;
-  signals.insert_entry(
-      {std::min(last_epoch + 1, vehicle.expiry_epoch), node,
-       is_satellite && get_signal(user, node, terminal::all_beams, last_epoch).has_penalty});
+  signals.insert_entry({std::min(last_epoch + 1, vehicle.expiry_epoch), node});
   return true;
 }
 

@@ -1,14 +1,12 @@
 #pragma once
 
-#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <optional>
-#include <utility>
 #include <vector>
 
 #include "terminal/radio.hpp"
 #include "terminal/terminal_group.hpp"
 #include "terminal_host/lasting_signals.hpp"
+#include "terminal_host/tile_signals.hpp"
 #include "terminal_host/vehicle_tracker.hpp"
 #include "topology/coverage.hpp"
 
@@ -57,28 +55,8 @@ class WorldRadio : public terminal::Radio {
     LastingSignals lasting_signals;
   };
 
-  struct SignalKey {
-    Epoch epoch = Motion::expired;
-    TileId tile{};
-    AccessNodeId satellite{};
-    /// From the current avoidance interval to that of `epoch`.
-    std::uint8_t interval_count = 0;
-    BeamMask beams = 0;
-
-    bool operator==(const SignalKey&) const = default;
-  };
-
-  struct CachedSignal {
-    SignalKey key;
-    std::optional<double> snr_db;
-    bool has_penalty = false;
-  };
-
-  /// The SNR is the highest clear-sky one of the `beams` that cover the tile of `user`, less the
-  /// highest penalty until `epoch`. The reference is valid until the next call.
-  const CachedSignal& get_signal(UserId user, AccessNodeId satellite, BeamMask beams, Epoch epoch);
-  /// `lasting` is the entry of any user in the tile of `key` for its satellite, or null.
-  float find_max_penalty_db(const SignalKey& key, const LastingSignals::Entry* lasting);
+  /// Returns the lower of `get_cqi` and `limit`, which bounds of the signal decide more often.
+  Cqi get_limited_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch epoch, Cqi limit);
   Antenna& get_antenna(UserId user) { return antennas_[to_index(user) - first_user_]; }
   const Antenna& get_antenna(UserId user) const { return antennas_[to_index(user) - first_user_]; }
   float get_uplink_loss_db(UserId user) const;
@@ -86,8 +64,6 @@ class WorldRadio : public terminal::Radio {
   void update_loss(UserId user);
   Vehicle& get_vehicle(UserId user);
   void add_booking(const Vehicle& vehicle, terminal::Observation& observation) const;
-  /// The reference is valid until the next call.
-  const std::optional<SatelliteFrame>& get_frame(AccessNodeId satellite, Epoch epoch);
 
   const Network& network_;
   const World& world_;
@@ -95,15 +71,13 @@ class WorldRadio : public terminal::Radio {
   Epoch epoch_ = 0;
   VehicleTracker tracker_;
   CoverageCache coverage_;
+  TileSignals signals_;
   /// Of the current avoidance interval.
   boost::unordered_flat_map<TileId, std::vector<AccessNodeId>> nearby_nodes_;
   boost::unordered_flat_map<UserId, std::uint32_t> booked_epochs_;  ///< Of external users.
   std::vector<Antenna> antennas_;
   std::vector<std::uint8_t> terminal_type_numbers_;  ///< One for each of `antennas_`.
   std::vector<Vehicle> vehicles_;  ///< The first is shared by the users without a vehicle.
-  boost::unordered_flat_map<std::pair<AccessNodeId, Epoch>, std::optional<SatelliteFrame>> frames_;
-  /// A direct-mapped cache. In a larger one, loading an entry costs as much as computing it.
-  std::array<CachedSignal, 512> signals_;
 };
 
 }  // namespace skylease::terminal_host
