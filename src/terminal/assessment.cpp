@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <limits>
 
 #include "core/timing.hpp"
 #include "terminal/floor_radio.hpp"
@@ -11,7 +12,7 @@ namespace skylease::terminal {
 namespace {
 
 /// Powers of two, descending.
-constexpr std::array<Epoch, 3> horizon_epochs = {128, 32, 8};
+constexpr std::array<Epoch, 3> horizon_epochs = {max_horizon_epochs, 32, 8};
 
 }  // namespace
 
@@ -51,21 +52,31 @@ std::uint64_t get_rate_bps(const Grant& grant) {
 /// The signal of a pass has one maximum, so it suffices to test the end of an interval.
 Epoch LinkAssessor::find_horizon(Radio& radio, const Link& link, BeamMask beams, Cqi cqi) const {
   const bool checks_intervals = link.grant.floor.unit_count > 0 || cqi < dip_tolerant_cqi;
-  for (const Epoch horizon : horizon_epochs) {
-    const Epoch test_epoch = get_test_epoch(clock_.get_current_epoch(), horizon);
-    const auto works_in = [&](Epoch epoch) {
-      return radio.get_cqi(link.grant.user, link.node, beams, epoch) >= cqi;
-    };
+  const Epoch current_epoch = clock_.get_current_epoch();
+  const auto works_in = [&](Epoch epoch) {
+    return radio.get_cqi(link.grant.user, link.node, beams, epoch) >= cqi;
+  };
+  Epoch last_epoch = current_epoch + 1;  // The beams work until then.
+  Epoch failing_epoch = std::numeric_limits<Epoch>::max();
+  const auto extends_to = [&](Epoch test_epoch) {
     bool is_working = works_in(test_epoch);
     // A penalty can make a rising signal dip. Leaders foresee that, but a floor must not need them.
     for (Epoch epoch = get_interval_start(test_epoch);
-         is_working && checks_intervals && epoch > clock_.get_current_epoch();
+         is_working && checks_intervals && epoch >= last_epoch;
          epoch -= avoidance_interval_epochs) {
       is_working = works_in(epoch);
     }
-    if (is_working) return horizon;
+    (is_working ? last_epoch : failing_epoch) = test_epoch;
+    return is_working;
+  };
+  for (const Epoch horizon : horizon_epochs) {
+    Epoch test_epoch = get_test_epoch(current_epoch, horizon);
+    while (test_epoch < failing_epoch && last_epoch <= current_epoch + max_horizon_epochs &&
+           extends_to(test_epoch))
+      test_epoch += horizon;
+    if (last_epoch > current_epoch + 1) break;
   }
-  return 1;
+  return std::max<Epoch>(last_epoch - current_epoch - 1, 1);
 }
 
 Epoch LinkAssessor::find_signal_horizon(const Link& link) const {
@@ -134,7 +145,7 @@ Epoch LinkAssessor::assess_grant(const Link& link, bool has_uplink_minimum,
 Epoch LinkAssessor::assess_unused_link(const Link& link, bool has_lasting_signal,
                                        Assessment& assessment) const {
   const Epoch signal_horizon = has_lasting_signal && link.grant.floor.unit_count == 0
-                                   ? horizon_epochs.front()
+                                   ? max_horizon_epochs
                                    : find_signal_horizon(link);
   if (link.grant.cqi == 0) return signal_horizon;
   const bool is_working = get_sustained_cqi(link, link.grant.beam, 1) >= link.grant.cqi;
@@ -154,12 +165,12 @@ std::optional<Floor> LinkAssessor::find_failing_terms(const Link& link) const {
 Assessment LinkAssessor::assess_links(const Terminal& terminal) const {
   Assessment assessment;
   const Epoch epoch = clock_.get_current_epoch();
-  Epoch horizon = horizon_epochs.front();
+  Epoch horizon = max_horizon_epochs;
   const bool has_uplink_minimum = terminal.admission.terms.get_min_uplink_bps() > 0;
   for (const Link& link : terminal.links) {
     // It is tested for a link with units too, because the radio then answers later queries faster.
     const bool has_lasting_signal = radio_.has_lasting_signal(
-        terminal.user, link.node, epoch, get_test_epoch(epoch, horizon_epochs.front()));
+        terminal.user, link.node, epoch, get_test_epoch(epoch, max_horizon_epochs));
     assessment.has_link |= link.held;
     assessment.has_suspected_link |= link.held && nodes_.get_node(link.node).is_suspected();
     // The end of a claim uncovers the lease.

@@ -18,6 +18,9 @@ inline constexpr BeamMask all_beams = ~BeamMask{0};
 /// The best beam's signal dips between two beams. From this CQI it cannot dip to 0.
 inline constexpr Cqi dip_tolerant_cqi = 4;
 
+/// A terminal predicts its links for this long, and then reviews them at the latest.
+inline constexpr Epoch max_horizon_epochs = 128;
+
 /// Returns the first multiple of `horizon`, a power of two, after `epoch + horizon`. Predictions
 /// use such epochs so that all terminals share a few satellite positions.
 constexpr Epoch get_test_epoch(Epoch epoch, Epoch horizon) {
@@ -55,6 +58,8 @@ class Radio {
   virtual void set_epoch(Epoch epoch) = 0;
   /// A hint that calls for `user` follow.
   virtual void prefetch_user(UserId /*user*/) const {}
+  /// A hint, after that one, that queries of the signal of `node` follow, or also of its CQIs.
+  virtual void prefetch_link(UserId /*user*/, AccessNodeId /*node*/, bool /*needs_cqi*/) const {}
   virtual Observation get_observation(UserId user) = 0;
   /// An override only saves building the observation.
   virtual bool has_next_tile(UserId user) { return get_observation(user).next_tile.has_value(); }

@@ -7,6 +7,9 @@ namespace {
 constexpr unsigned routine_turn_interval = 8;
 /// Likewise for the reviews with a deadline, against recoveries.
 constexpr unsigned deadline_turn_interval = 4;
+/// A user's periodic review has the same phase in each period of this length.
+constexpr Duration phase_period = max_horizon_epochs * epoch_duration / 2;
+constexpr std::uint32_t users_per_periodic_tick = 80;
 /// A terminal without a link notices that after this time, reports it, and claims a standby.
 constexpr Duration link_check_delay = 500ms;
 static_assert(fits_deadline(link_check_delay + 2 * underserved_interval + max_leader_backlog +
@@ -36,6 +39,13 @@ void ReviewQueue::schedule_timer(UserId user, Time time, ReviewClass review_clas
   if (time <= get_last_tick()) return enqueue_user(index, review_class);
   (review_class == ReviewClass::routine ? routine_timers_ : deadline_timers_)
       .schedule_timer(index, time);
+}
+
+void ReviewQueue::schedule_periodic_review(UserId user, Epoch epoch) {
+  const Duration phase =
+      users_.get_index(user) / users_per_periodic_tick * TimerWheel::tick_duration;
+  const Time last_time = get_epoch_start(epoch + max_horizon_epochs);
+  schedule_review(user, get_next_multiple(last_time - phase, phase_period) + phase - phase_period);
 }
 
 void ReviewQueue::enqueue_user(std::uint32_t index, ReviewClass review_class) {

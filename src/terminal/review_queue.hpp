@@ -40,6 +40,9 @@ class ReviewQueue {
   void schedule_routine_review(UserId user, Time time) {
     schedule_timer(user, time, ReviewClass::routine);
   }
+  /// Makes `user` due within `max_horizon_epochs`, in the same tick as the users with neighbouring
+  /// indexes. Those share their memory pages, and mostly their tile.
+  void schedule_periodic_review(UserId user, Epoch epoch);
   /// Makes `user` due at once with a deadline if `priority` is urgent, and else at the next tick.
   void request_review(UserId user, Priority priority) {
     if (priority == Priority::urgent) return start_review(user, ReviewClass::deadline);

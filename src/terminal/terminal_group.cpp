@@ -314,6 +314,7 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
             ? next_epoch
             : std::clamp(observation.expiry_epoch, next_epoch, assessment.expiry_epoch);
     reviews_.schedule_review(terminal.user, get_epoch_start(expiry_epoch));
+    reviews_.schedule_periodic_review(terminal.user, clock_.get_current_epoch());
   }
   const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
   terminal.minimum_served = assessment.working_paired_bps >= min_rate_bps;
@@ -325,6 +326,16 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
   uplink_.schedule_transmission(terminal);
   reviews_.update_class(terminal);
   if (review_observer_) review_observer_(terminal);
+}
+
+void TerminalGroup::prefetch_links(const Terminal& terminal) const {
+  for (const Link& link : terminal.links) {
+    radio_.prefetch_link(terminal.user, link.node, /*needs_cqi=*/link.grant.cqi > 0);
+    // A review reads only the first members of the node.
+    const NodeState& node = nodes_.get_node(link.node);
+    prefetch_object(node.renewed_epoch);
+    prefetch_object(node.interruption_time);
+  }
 }
 
 void TerminalGroup::review_terminals() {
@@ -340,6 +351,7 @@ void TerminalGroup::review_terminals() {
     }
     if (users.empty()) break;
     terminals_.prefetch_terminals(users);
+    for (const UserId user : users) prefetch_links(terminals_.get_terminal(user));
     for (const UserId user : users) review_terminal(terminals_.get_terminal(user));
     review_count_ += users.size();
     if (clock_.read_precise_time() >= slice_end) break;

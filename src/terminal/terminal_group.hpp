@@ -161,6 +161,7 @@ class TerminalGroup : public Node {
   bool handle_downlink(AccessNodeId node, const wire::Downlink& downlink);
   void handle_answer(Terminal& terminal, RegionId region, const Answer& answer);
   void observe_term(RegionId region, Term term);
+  void prefetch_links(const Terminal& terminal) const;
   void review_terminals();
   /// Records the notices that are due, ahead of any backlog of reviews and searches.
   void suspend_preempted_users();

@@ -76,12 +76,9 @@ void LoadGenerator::handle_timer() {
       if (!index) break;
       indexes.push_back(*index);
       prefetch_object(loads_[*index]);
+      terminals_.prefetch_user(users_.get_user(*index));
     }
     if (indexes.empty()) break;
-    for (const std::uint32_t index : indexes) {
-      // A timer that is over 10 s ahead expires early, and then needs no terminal.
-      if (now >= loads_[index].demand.next_change) terminals_.prefetch_user(users_.get_user(index));
-    }
     for (const std::uint32_t index : indexes) advance_user(index, now);
   }
   const Time end = context_.get_time();

@@ -51,14 +51,17 @@ void shift_values(Values& values, Epoch count, const typename Values::value_type
 
 }  // namespace
 
-bool has_orbit_update(const Satellite& satellite, Epoch first_epoch, Epoch last_epoch) {
-  return std::ranges::any_of(satellite.updates, [&](const OrbitUpdate& update) {
+TileSignals::TileSignals(const Network& network, CoverageCache& coverage)
+    : network_(network), coverage_(coverage), passes_(min_pass_count) {
+  handle_network_change();
+}
+
+bool TileSignals::has_orbit_update(AccessNodeId node, Epoch first_epoch, Epoch last_epoch) const {
+  if (first_epoch >= last_update_epoch_ || !network_.is_satellite(node)) return false;
+  return std::ranges::any_of(network_.get_satellite(node).updates, [&](const OrbitUpdate& update) {
     return update.first_epoch > first_epoch && update.first_epoch <= last_epoch;
   });
 }
-
-TileSignals::TileSignals(const Network& network, CoverageCache& coverage)
-    : network_(network), coverage_(coverage), passes_(min_pass_count) {}
 
 void TileSignals::set_epoch(Epoch epoch) {
   const Epoch first_epoch = get_sample_epoch(epoch);
@@ -72,6 +75,10 @@ void TileSignals::handle_network_change() {
   frames_.clear();
   std::ranges::fill(passes_, Pass{});
   exact_signals_.fill({});
+  for (const Satellite& satellite : network_.satellites) {
+    for (const OrbitUpdate& update : satellite.updates)
+      last_update_epoch_ = std::max(last_update_epoch_, update.first_epoch);
+  }
 }
 
 const std::optional<SatelliteFrame>& TileSignals::get_frame(AccessNodeId satellite, Epoch epoch) {
@@ -144,9 +151,7 @@ auto TileSignals::get_sample(Pass& pass, const Vec3& centre, std::size_t index) 
     sample.beams[slot] = beam;
     sample.scaled_snrs[slot] = scaled_snr;
   }
-  if (has_orbit_update(network_.get_satellite(pass.satellite), epoch,
-                       epoch + sample_interval_epochs))
-    return sample;
+  if (has_orbit_update(pass.satellite, epoch, epoch + sample_interval_epochs)) return sample;
   const BeamMask interior_beams = find_interior_beams(point);
   for (std::size_t slot = 0; slot < sample.beam_count; ++slot)
     sample.interior_mask |= (interior_beams >> sample.beams[slot] & 1) << slot;

@@ -11,9 +11,6 @@
 
 namespace skylease::terminal_host {
 
-/// True if the position of `satellite` jumps in (first_epoch, last_epoch].
-bool has_orbit_update(const Satellite& satellite, Epoch first_epoch, Epoch last_epoch);
-
 /// The clear-sky signals of satellites at the centres of tiles, from the current epoch on.
 ///
 /// All users of a tile have the same clear-sky signal, and it changes slowly. Samples that are 32
@@ -51,6 +48,8 @@ class TileSignals {
   SnrRange estimate_snr(const Query& query);
   /// Returns the `beams` that cover the tile in `epoch`, or none if it avoids the satellite then.
   BeamMask get_beams(const Query& query);
+  /// True if `node` is a satellite whose position jumps in (first_epoch, last_epoch].
+  bool has_orbit_update(AccessNodeId node, Epoch first_epoch, Epoch last_epoch) const;
   /// A hint that queries for `tile` and `satellite` follow.
   void prefetch_pass(TileId tile, AccessNodeId satellite) const;
 
@@ -100,6 +99,7 @@ class TileSignals {
   const Network& network_;
   CoverageCache& coverage_;
   Epoch epoch_ = 0;
+  Epoch last_update_epoch_ = std::numeric_limits<Epoch>::min();  ///< Of any satellite's orbit.
   boost::unordered_flat_map<std::pair<AccessNodeId, Epoch>, std::optional<SatelliteFrame>> frames_;
   /// A cache with sets of two entries. It grows while it evicts passes that are in use.
   std::vector<Pass> passes_;

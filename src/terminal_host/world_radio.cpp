@@ -164,6 +164,13 @@ void WorldRadio::prefetch_user(UserId user) const {
   prefetch_object(vehicles_[get_antenna(user).vehicle_index]);
 }
 
+void WorldRadio::prefetch_link(UserId user, AccessNodeId node, bool needs_cqi) const {
+  const Antenna& antenna = get_antenna(user);
+  const Epoch last_epoch = terminal::get_test_epoch(epoch_, terminal::max_horizon_epochs);
+  if (needs_cqi || !antenna.lasting_signals.lasts_until(node, last_epoch))
+    signals_.prefetch_pass(vehicles_[antenna.vehicle_index].tile, node);
+}
+
 float WorldRadio::get_uplink_loss_db(UserId user) const {
   if (network_.terminal_types.empty()) return 0;
   return network_.get_terminal_type(terminal_type_numbers_[to_index(user) - first_user_])
@@ -245,9 +252,7 @@ bool WorldRadio::has_lasting_signal(UserId user, AccessNodeId node, Epoch epoch,
     return false;
   // The tile and the fade of a fixed user hold until `expiry_epoch`.
   const Vehicle& vehicle = get_vehicle(user);
-  if (vehicle.motion || (network_.is_satellite(node) &&
-                         has_orbit_update(network_.get_satellite(node), epoch, last_epoch)))
-    return true;
+  if (vehicle.motion || signals_.has_orbit_update(node, epoch, last_epoch)) return true;
   signals.insert_entry({std::min(last_epoch + 1, vehicle.expiry_epoch), node});
   return true;
 }

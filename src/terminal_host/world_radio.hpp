@@ -38,6 +38,7 @@ class WorldRadio : public terminal::Radio {
 
   void set_epoch(Epoch epoch) override;
   void prefetch_user(UserId user) const override;
+  void prefetch_link(UserId user, AccessNodeId node, bool needs_cqi) const override;
   terminal::Observation get_observation(UserId user) override;
   bool has_next_tile(UserId user) override {
     return get_vehicle(user).get_motion().next_tile.has_value();
