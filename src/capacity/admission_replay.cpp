@@ -1,6 +1,7 @@
 #include "capacity/admission_replay.hpp"
 
 #include "controller/change_service.hpp"
+#include "core/report.hpp"
 
 namespace skylease::capacity {
 namespace {
@@ -17,6 +18,17 @@ BookedLoad make_booking(AdmissionLoad load, const Itinerary& route) {
 
 }  // namespace
 
+AdmissionLoad make_user_load(const Network& network, const UserProfile& profile, TileId tile,
+                             const ServiceTerms& terms) {
+  // As in the ledger, the loss is quantized and excludes rain.
+  return {.tile = tile,
+          .terms = terms,
+          .loss_db = round_up_loss(profile.get_lasting_loss_db(network)),
+          .is_moving = profile.is_moving,
+          .uplink_loss = UplinkLoss::from_db(
+              network.get_terminal_type(profile.terminal_type_number).get_uplink_loss_db())};
+}
+
 AdmissionReplay::AdmissionReplay(const Network& network, const Tunables& tunables,
                                  const ForecastHorizon& horizon)
     : forecast_(network, tunables, horizon) {
@@ -29,10 +41,14 @@ void AdmissionReplay::submit_requests(std::span<Request> requests) {
     for (const auto& [time, terms] : request.changes) changes.insert({time, {&request, terms}});
   }
   std::size_t arrived_count = 0;
+  const std::size_t first_studied_index =
+      std::ranges::find_if(requests, &Request::is_studied) - requests.begin();
   const auto submit_arrivals = [&](Time end) {
     for (; arrived_count < requests.size() && requests[arrived_count].arrival <= end;
-         ++arrived_count)
+         ++arrived_count) {
+      if (arrived_count == first_studied_index) repeat_requests(requests.first(arrived_count));
       submit_terms(requests[arrived_count], requests[arrived_count].load.terms);
+    }
   };
   Time next_retry{};
   for (const auto& [time, change] : changes) {

@@ -11,11 +11,16 @@ namespace skylease::capacity {
 
 using SpareRates = std::map<TileId, double>;
 
+/// Returns what a leader charges for a user with `profile` and `terms` in `tile`, without a cell.
+AdmissionLoad make_user_load(const Network& network, const UserProfile& profile, TileId tile,
+                             const ServiceTerms& terms);
+
 /// The requests of one user.
 struct Request {
   Time arrival{};
   UserId user{};
-  AdmissionLoad load;  ///< With the terms of the latest request.
+  bool is_studied = false;  ///< The user is of the population that the answer is about.
+  AdmissionLoad load;       ///< With the terms of the latest request.
   AdmissionVerdict verdict{false, AdmissionReason::no_capacity};
   std::vector<TimedTerms> changes;
   std::optional<ServiceTerms> admitted_terms;
@@ -39,7 +44,8 @@ class AdmissionReplay {
  public:
   AdmissionReplay(const Network& network, const Tunables& tunables, const ForecastHorizon& horizon);
 
-  /// Submits the arrivals and changes in order of time, and sets each verdict.
+  /// Submits the arrivals and changes in order of time, and sets each verdict. The requests that
+  /// were refused before the first studied one are repeated before it.
   void submit_requests(std::span<Request> requests);
 
   void add_load(const AdmissionLoad& load) { forecast_.add_load(load); }

@@ -8,7 +8,6 @@
 #include "capacity/admission_replay.hpp"
 #include "controller/change_service.hpp"
 #include "core/errors.hpp"
-#include "core/report.hpp"
 #include "deployment/nodes.hpp"
 #include "forecast/borders.hpp"
 #include "forecast/cells.hpp"
@@ -23,8 +22,8 @@ namespace {
 /// Each peak costs a replay of the requests before it.
 constexpr std::size_t max_peak_count = 8;
 constexpr std::size_t max_class_count = 200;
-/// Several beam diameters.
-constexpr double max_influence_km = 3000;
+/// Several beam diameters of the default payload, and over two of the largest cell.
+constexpr double min_influence_km = 3000;
 
 /// A tile is exhausted once it has less than this fraction of its spare capacity left.
 constexpr double exhausted_fraction = 0.02;
@@ -82,13 +81,12 @@ void remove_reductions(Request& request, Time time) {
   }
 }
 
-/// The population `population_index` must fit at its peak. Its own reductions are therefore
+/// The studied population must fit at its peak. Its own reductions are therefore
 /// ignored, as are those of others after its last request.
-void remove_irrelevant_reductions(const World& world, std::size_t population_index,
-                                  std::span<Request> requests) {
+void remove_irrelevant_reductions(std::span<Request> requests) {
   Time last_time{};
   for (Request& request : requests) {
-    if (world.get_population_index(request.user) != population_index) continue;
+    if (!request.is_studied) continue;
     remove_reductions(request, Time{});
     last_time = std::max(last_time,
                          request.changes.empty() ? request.arrival : request.changes.back().time);
@@ -108,16 +106,11 @@ std::vector<Request> list_requests(const World& world, const Network& network,
     if (!requests_minimum(schedule)) continue;
     const UserProfile profile = world.get_user(user);
     const Vec3 position = world.get_position(user, get_epoch(profile.arrival));
-    // As in the ledger, the loss is quantized and excludes rain.
-    const AdmissionLoad load{
-        .tile = get_tile(position),
-        .terms = schedule.front().terms,
-        .loss_db = round_up_loss(profile.get_lasting_loss_db(network)),
-        .is_moving = profile.is_moving,
-        .uplink_loss = UplinkLoss::from_db(
-            network.get_terminal_type(profile.terminal_type_number).get_uplink_loss_db())};
+    const AdmissionLoad load =
+        make_user_load(network, profile, get_tile(position), schedule.front().terms);
     requests.push_back({.arrival = profile.arrival,
                         .user = user,
+                        .is_studied = profile.population_index == population_index,
                         .load = cells.assign_cell(load, to_lat_lon(position)),
                         .changes = {schedule.begin() + 1, schedule.end()}});
     Request& request = requests.back();
@@ -133,7 +126,7 @@ std::vector<Request> list_requests(const World& world, const Network& network,
   std::ranges::sort(requests, {}, [](const Request& request) {
     return std::pair(request.arrival, mix_bits(to_index(request.user)));
   });
-  remove_irrelevant_reductions(world, population_index, requests);
+  remove_irrelevant_reductions(requests);
   return requests;
 }
 
@@ -149,6 +142,18 @@ void add_routes(const World& world, Epoch end_epoch, std::span<Request> requests
   }
 }
 
+/// The populations before `population` in the scenario are the existing customers. Moves their
+/// arrivals before its first one, so that it is not offered what they hold.
+void advance_existing_arrivals(const Population& population, std::vector<Request>& requests) {
+  const auto first_request = std::ranges::find_if(requests, &Request::is_studied);
+  const Time start = first_request->arrival;
+  const auto others = std::ranges::stable_partition(
+      first_request, requests.end(),
+      [&](const Request& request) { return to_index(request.user) < population.first_user; });
+  for (Request& request : std::ranges::subrange(first_request, others.begin()))
+    request.arrival = start;
+}
+
 /// Returns the tile groups of the position of `request`, or of points along its route.
 std::vector<std::uint32_t> list_tile_groups(const Request& request) {
   if (!request.route) return {get_tile_group(request.load.tile)};
@@ -158,19 +163,17 @@ std::vector<std::uint32_t> list_tile_groups(const Request& request) {
   return groups;
 }
 
-/// Removes the requests that cannot affect `population`. Limited gateways are shared worldwide.
-void remove_distant_requests(const Network& network, const Population& population,
-                             std::vector<Request>& requests) {
+/// Removes the requests that cannot affect the studied ones. Limited gateways are shared worldwide.
+void remove_distant_requests(const Network& network, std::vector<Request>& requests) {
   if (has_gateway_limits(network)) return;
-  const double influence_km = has_feeder_limits(network)
-                                  ? 2 * forecast::BeamReach(network).get_reach_km()
-                                  : max_influence_km;
+  // A neighbour's neighbour can push the neighbour onto the population's beams.
+  const double influence_km =
+      std::max(min_influence_km,
+               2 * (forecast::BeamReach(network).get_reach_km() + max_tile_group_radius_km));
   std::set<std::uint32_t> own_groups;
   for (const Request& request : requests) {
-    if (population.first_user <= to_index(request.user) &&
-        to_index(request.user) < population.get_end_user()) {
+    if (request.is_studied)
       std::ranges::copy(list_tile_groups(request), std::inserter(own_groups, own_groups.end()));
-    }
   }
   std::vector<bool> is_near(tile_count / tiles_per_group);
   for (std::uint32_t group = 0; group < is_near.size(); ++group) {
@@ -349,10 +352,9 @@ void measure_booked_headroom(std::span<const Request* const> requests, Admission
   }
 }
 
-/// Replays `requests`, and evaluates the final state for the population `population_index`. Adds
+/// Replays `requests`, and evaluates the final state for the studied population. Adds
 /// its users that lack capacity to `refused_users`. Those already in it count as refused.
-CapacityEstimate evaluate_requests(const World& world, std::size_t population_index,
-                                   AdmissionReplay& replay, std::vector<Request> requests,
+CapacityEstimate evaluate_requests(AdmissionReplay& replay, std::vector<Request> requests,
                                    std::set<UserId>& refused_users) {
   replay.submit_requests(requests);
   CapacityEstimate estimate;
@@ -360,7 +362,7 @@ CapacityEstimate evaluate_requests(const World& world, std::size_t population_in
   std::vector<const Request*> booked_requests;
   std::map<TileId, std::pair<std::uint64_t, Bottleneck>> refusals_by_tile;
   for (Request& request : requests) {
-    if (world.get_population_index(request.user) != population_index) continue;
+    if (!request.is_studied) continue;
     ++estimate.requested_count;
     const auto [downlink_bps, uplink_bps] = request.peak_minimums;
     estimate.requested_rate_bps += downlink_bps;
@@ -419,16 +421,14 @@ CapacityEstimate CapacityStudy::estimate_capacity(double ignored_time_share) con
                  ? get_epoch(std::max(horizon_, scenario_.run.duration))
                  : Lifetime::unbounded,
              requests);
-  remove_distant_requests(network_, world_.get_populations()[population_index_], requests);
+  remove_distant_requests(network_, requests);
+  advance_existing_arrivals(world_.get_populations()[population_index_], requests);
   std::set<UserId> refused_users;
   const auto evaluate_until = [&](Time end) {
     AdmissionReplay replay(network_, scenario_.tunables, horizon);
-    return evaluate_requests(world_, population_index_, replay, truncate_requests(requests, end),
-                             refused_users);
+    return evaluate_requests(replay, truncate_requests(requests, end), refused_users);
   };
-  const auto first_request = std::ranges::find_if(requests, [&](const Request& request) {
-    return world_.get_population_index(request.user) == population_index_;
-  });
+  const auto first_request = std::ranges::find_if(requests, &Request::is_studied);
   std::vector<CapacityEstimate> peaks;
   for (const Time time : list_peak_times(requests, first_request->arrival))
     peaks.push_back(evaluate_until(time));
@@ -449,7 +449,7 @@ bounds::MinimumBound CapacityStudy::compute_optimum() const {
   std::vector<bounds::MinimumClass> classes;
   // Arrival is independent of position, so the first requests are a random sample.
   for (const Request& request : list_requests(world_, network_, population_index_, {})) {
-    if (world_.get_population_index(request.user) != population_index_) continue;
+    if (!request.is_studied) continue;
     classes.push_back({world_.get_position(request.user, get_epoch(request.arrival)),
                        request.load.loss_db + scenario_.tunables.fade_margin_db,
                        request.peak_rate_bps});

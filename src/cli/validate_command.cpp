@@ -4,9 +4,9 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "capacity/gateway_capacity.hpp"
 #include "cli/commands.hpp"
 #include "deployment/deployment.hpp"
-#include "scenario/gateway_capacity.hpp"
 #include "scenario/payload_capacity.hpp"
 #include "scenario/survey.hpp"
 #include "scenario/utc_time.hpp"
@@ -36,8 +36,9 @@ struct Validation {
       : deployment(load_scenario(path)),
         survey(survey_coverage(deployment.network, deployment.world)),
         failures(find_unsurvivable_failures(deployment.network, deployment.world, survey)) {
-    std::ranges::move(find_gateway_shortages(deployment.network, deployment.world),
-                      std::back_inserter(failures));
+    std::ranges::move(
+        find_gateway_shortages(deployment.network, deployment.world, deployment.scenario.tunables),
+        std::back_inserter(failures));
     // Throws if `[[hosts]]` leaves a node without a machine.
     for (const NodeAddress node : deployment.nodes) deployment.get_host_index(node);
   }

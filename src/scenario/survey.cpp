@@ -11,6 +11,7 @@
 
 #include "scenario/layout_change.hpp"
 #include "topology/avoidance.hpp"
+#include "topology/backhaul.hpp"
 
 namespace skylease {
 namespace {
@@ -18,12 +19,15 @@ namespace {
 constexpr Duration survey_duration = 2h;
 constexpr Duration pass_step = 10s;
 constexpr Duration visibility_step = 60s;
-constexpr std::uint32_t sampled_user_count = 64;
+constexpr std::uint32_t pass_user_count = 64;
+constexpr std::uint32_t max_generated_user_count = 100'000;
+/// Bounds the time of a survey.
+constexpr std::size_t max_fully_sampled_tile_count = 1000;
 constexpr std::size_t sampled_satellite_count = 500;
 
 std::vector<Vec3> sample_positions(const World& world, std::uint32_t first_user,
-                                   std::uint64_t user_count) {
-  const std::uint64_t sample_count = std::min<std::uint64_t>(user_count, sampled_user_count);
+                                   std::uint64_t user_count, std::uint64_t max_sample_count) {
+  const std::uint64_t sample_count = std::min(user_count, max_sample_count);
   std::vector<Vec3> positions;
   for (std::uint64_t sample = 0; sample < sample_count; ++sample) {
     const auto user =
@@ -57,7 +61,7 @@ void add_pass_lengths(const Network& network, AccessNodeId satellite, std::span<
 
 std::optional<double> compute_median_pass_s(const Network& network, const World& world) {
   const std::vector<Vec3> points =
-      get_tile_centres(sample_positions(world, 0, world.get_user_count()));
+      get_tile_centres(sample_positions(world, 0, world.get_user_count(), pass_user_count));
   const std::size_t sample_count = std::min(network.satellites.size(), sampled_satellite_count);
   std::vector<Duration> lengths;
   for (std::size_t sample = 0; sample < sample_count; ++sample) {
@@ -70,55 +74,161 @@ std::optional<double> compute_median_pass_s(const Network& network, const World&
   return to_seconds(lengths[lengths.size() / 2]);
 }
 
-/// The number of satellites that cover each of some tiles, at each sampled instant.
-using SatelliteCounts = std::map<TileId, std::vector<std::ptrdiff_t>>;
-
 constexpr std::size_t instant_count = survey_duration / visibility_step;
 
-void count_satellites(const Network& network, std::size_t instant, SatelliteCounts& counts) {
-  const IntervalFrames frames(network, get_epoch(std::int64_t(instant) * visibility_step));
-  for (auto& [tile, tile_counts] : counts) {
-    const Vec3 centre = get_tile_centre(tile);
-    const Penalties penalties = frames.compute_penalties(centre);
-    tile_counts[instant] =
-        std::ranges::count_if(frames.get_motions(), [&](const SatelliteMotion& motion) {
-          return is_above_mask(*motion.start, centre) && !penalties.is_avoided(motion.satellite);
-        });
+/// The satellites that cover one tile at one instant.
+struct SkySample {
+  std::ptrdiff_t satellite_count = 0;
+  /// Only with bent pipes: the gateway that they reach, if they reach no other.
+  std::optional<GatewayId> only_gateway;
+  std::optional<ZoneId> only_zone;  ///< The same for zones.
+};
+
+/// A tile is sampled at the instants `phase`, `phase + stride` and so on.
+struct TileSamples {
+  std::size_t stride = 1;
+  std::size_t phase = 0;
+  std::vector<SkySample> samples;
+};
+using SampleTable = std::map<TileId, TileSamples>;
+
+/// The number of users by their tile, and by the number of cells that cover them.
+using UserCounts = std::map<std::pair<TileId, std::ptrdiff_t>, std::uint32_t>;
+
+std::vector<const GroundCell*> list_nearby_cells(const Network& network, TileId tile) {
+  const Vec3 centre = get_tile_centre(tile);
+  std::vector<const GroundCell*> cells;
+  for (const GroundCell& cell : network.cells) {
+    if (get_length(cell.position - centre) <= cell.radius_km + max_tile_radius_km)
+      cells.push_back(&cell);
+  }
+  return cells;
+}
+
+UserCounts count_users(const Network& network, const World& world, const Population& population) {
+  const PopulationSpec& spec = population.spec;
+  std::map<TileId, std::vector<const GroundCell*>> nearby_cells;
+  UserCounts counts;
+  for (const Vec3& position :
+       sample_positions(world, population.first_user, spec.count,
+                        spec.listed_users.empty() ? max_generated_user_count : spec.count)) {
+    const auto [entry, is_new] = nearby_cells.try_emplace(get_tile(position));
+    auto& [tile, cells] = *entry;
+    if (is_new) cells = list_nearby_cells(network, tile);
+    ++counts[{tile, std::ranges::count_if(cells, [&](const GroundCell* cell) {
+                return cell->covers_point(position);
+              })}];
+  }
+  return counts;
+}
+
+/// With many tiles, those of one tile group take turns, so that each group has every instant.
+void assign_instants(SampleTable& table) {
+  std::map<std::uint32_t, std::vector<TileSamples*>> groups;
+  for (auto& [tile, samples] : table) groups[get_tile_group(tile)].push_back(&samples);
+  const std::size_t max_stride = table.size() / max_fully_sampled_tile_count + 1;
+  for (const auto& [group, tiles] : groups) {
+    const std::size_t stride = std::min(max_stride, tiles.size());
+    for (std::size_t index = 0; index < tiles.size(); ++index) {
+      const std::size_t phase = index % stride;
+      *tiles[index] = {stride, phase,
+                       std::vector<SkySample>((instant_count - phase + stride - 1) / stride)};
+    }
   }
 }
 
-/// Fills `counts` for the tiles that it has.
-void count_satellites(const Network& network, SatelliteCounts& counts) {
+void set_only_gateway(const Network& network, std::span<const GatewayId> gateways,
+                      SkySample& sample) {
+  if (gateways.empty()) return;
+  const auto get_zone = [&](GatewayId gateway) { return network.gateways[to_index(gateway)].zone; };
+  if (std::ranges::count(gateways, gateways.front()) == std::ssize(gateways)) {
+    sample.only_gateway = gateways.front();
+  } else if (const ZoneId zone = get_zone(gateways.front());
+             std::ranges::count(gateways, zone, get_zone) == std::ssize(gateways)) {
+    sample.only_zone = zone;
+  }
+}
+
+void sample_instant(const Network& network, std::size_t instant, SampleTable& table) {
+  const Epoch epoch = get_epoch(std::int64_t(instant) * visibility_step);
+  const IntervalFrames frames(network, epoch);
+  const bool needs_gateways = has_bent_pipes(network);
+  std::map<AccessNodeId, std::vector<GatewayId>> gateways_by_satellite;
+  for (auto& [tile, entry] : table) {
+    if (instant % entry.stride != entry.phase) continue;
+    SkySample& sample = entry.samples[instant / entry.stride];
+    const Vec3 centre = get_tile_centre(tile);
+    const Penalties penalties = frames.compute_penalties(centre);
+    std::vector<GatewayId> gateways;
+    for (const SatelliteMotion& motion : frames.get_motions()) {
+      if (!is_above_mask(*motion.start, centre) || penalties.is_avoided(motion.satellite)) continue;
+      ++sample.satellite_count;
+      if (!needs_gateways) continue;
+      const auto [reachable, is_new] = gateways_by_satellite.try_emplace(motion.satellite);
+      if (is_new) reachable->second = list_reachable_gateways(network, motion.satellite, epoch);
+      std::ranges::copy(reachable->second, std::back_inserter(gateways));
+    }
+    set_only_gateway(network, gateways, sample);
+  }
+}
+
+/// Fills `table` for the tiles that it has.
+void sample_tiles(const Network& network, SampleTable& table) {
+  assign_instants(table);
   std::atomic<std::size_t> next_instant = 0;
-  const auto count_remaining = [&] {
+  const auto sample_remaining = [&] {
     for (std::size_t instant = next_instant++; instant < instant_count; instant = next_instant++)
-      count_satellites(network, instant, counts);
+      sample_instant(network, instant, table);
   };
   std::vector<std::future<void>> workers;
   for (unsigned index = 1; index < std::thread::hardware_concurrency(); ++index)
-    workers.push_back(std::async(std::launch::async, count_remaining));
-  count_remaining();
+    workers.push_back(std::async(std::launch::async, sample_remaining));
+  sample_remaining();
   for (std::future<void>& worker : workers) worker.get();
 }
 
-PopulationCoverage summarize_coverage(const Network& network, std::span<const Vec3> positions,
-                                      const SatelliteCounts& counts) {
-  double node_total = 0;
-  double uncovered_count = 0;
-  double single_node_count = 0;
-  for (const Vec3& position : positions) {
-    const std::ptrdiff_t cell_count = std::ranges::count_if(
-        network.cells, [&](const GroundCell& cell) { return cell.covers_point(position); });
-    for (const std::ptrdiff_t satellite_count : counts.at(get_tile(position))) {
-      const std::ptrdiff_t node_count = cell_count + satellite_count;
-      node_total += node_count;
-      uncovered_count += node_count == 0;
-      single_node_count += node_count == 1;
+PopulationCoverage summarize_coverage(const UserCounts& counts, const SampleTable& table) {
+  PopulationCoverage coverage;
+  double total_weight = 0;
+  for (const auto& [key, user_count] : counts) {
+    const auto [tile, cell_count] = key;
+    const std::vector<SkySample>& samples = table.at(tile).samples;
+    const double weight = static_cast<double>(user_count) * instant_count / samples.size();
+    for (const SkySample& sample : samples) {
+      const std::ptrdiff_t node_count = cell_count + sample.satellite_count;
+      total_weight += weight;
+      coverage.mean_access_node_count += weight * node_count;
+      if (node_count == 0) coverage.uncovered_share += weight;
+      if (node_count == 1) coverage.single_node_share += weight;
+      if (cell_count > 0) continue;  // A cell reaches every gateway.
+      if (sample.only_gateway) coverage.single_gateway_shares[*sample.only_gateway] += weight;
+      if (sample.only_zone) coverage.single_zone_shares[*sample.only_zone] += weight;
     }
   }
-  const double sample_count = positions.size() * instant_count;
-  return {node_total / sample_count, uncovered_count / sample_count,
-          single_node_count / sample_count};
+  coverage.mean_access_node_count /= total_weight;
+  coverage.uncovered_share /= total_weight;
+  coverage.single_node_share /= total_weight;
+  for (auto& [gateway, share] : coverage.single_gateway_shares) share /= total_weight;
+  for (auto& [zone, share] : coverage.single_zone_shares) share /= total_weight;
+  return coverage;
+}
+
+/// A network with one gateway or one zone has a line about that already.
+void add_backhaul_failures(const Network& network, std::string_view population_name,
+                           const PopulationCoverage& coverage, std::vector<std::string>& failures) {
+  const auto add_failure = [&](const std::string& subject, double share) {
+    failures.push_back(fmt::format(
+        "{} that the satellites of a user of population:{} reach for {:.3g}% of the time", subject,
+        population_name, 100 * share));
+  };
+  if (network.gateways.size() == 1) return;
+  for (const auto& [gateway, share] : coverage.single_gateway_shares)
+    add_failure(fmt::format("gateway:{} is the only one", network.gateways[to_index(gateway)].name),
+                share);
+  if (network.zones.size() == 1) return;
+  for (const auto& [zone, share] : coverage.single_zone_shares)
+    add_failure(fmt::format("zone:{} holds all gateways", network.zones[to_index(zone)].name),
+                share);
 }
 
 void add_zone_failures(const Network& network, std::vector<std::string>& failures) {
@@ -148,17 +258,17 @@ void add_zone_failures(const Network& network, std::vector<std::string>& failure
 
 std::vector<PopulationCoverage> survey_populations(const Network& network, const World& world,
                                                    std::span<const Population> populations) {
-  std::vector<std::vector<Vec3>> samples;
-  SatelliteCounts counts;
+  std::vector<UserCounts> user_counts;
+  SampleTable table;
   for (const Population& population : populations) {
-    samples.push_back(sample_positions(world, population.first_user, population.spec.count));
-    for (const Vec3& position : samples.back()) counts[get_tile(position)].resize(instant_count);
+    user_counts.push_back(count_users(network, world, population));
+    for (const auto& [key, user_count] : user_counts.back()) table.try_emplace(key.first);
   }
-  count_satellites(network, counts);
+  sample_tiles(network, table);
   std::vector<PopulationCoverage> coverages;
-  coverages.reserve(samples.size());
-  for (const std::vector<Vec3>& positions : samples)
-    coverages.push_back(summarize_coverage(network, positions, counts));
+  coverages.reserve(user_counts.size());
+  for (const UserCounts& counts : user_counts)
+    coverages.push_back(summarize_coverage(counts, table));
   return coverages;
 }
 
@@ -189,6 +299,8 @@ std::vector<std::string> find_unsurvivable_failures(const Network& network, cons
                       "{:.3g}% of the time",
                       world.get_populations()[index].spec.name, 100 * share));
     }
+    add_backhaul_failures(network, world.get_populations()[index].spec.name,
+                          survey.populations[index], failures);
   }
   return failures;
 }

@@ -1,6 +1,7 @@
 // What geometry and placement say about a scenario before it runs.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -11,11 +12,15 @@
 
 namespace skylease {
 
-/// Averages over sampled users, at their start positions, and over the sampled times.
+/// Averages over the users, at their start positions, and over the sampled times.
 struct PopulationCoverage {
   double mean_access_node_count = 0;
   double uncovered_share = 0;    ///< With no access node.
   double single_node_share = 0;  ///< With exactly one.
+  /// With bent pipes, the shares in which all nodes in view reach only this gateway, or only
+  /// several gateways of this zone.
+  std::map<GatewayId, double> single_gateway_shares;
+  std::map<ZoneId, double> single_zone_shares;
 };
 
 struct CoverageSurvey {
@@ -24,7 +29,8 @@ struct CoverageSurvey {
   std::vector<PopulationCoverage> populations;
 };
 
-/// Samples the two hours from time 0, about one orbit. `populations` are of `world`.
+/// Samples the two hours from time 0, about one orbit. `populations` are of `world`. Every listed
+/// user counts, and up to 100,000 users of a generated population.
 std::vector<PopulationCoverage> survey_populations(const Network& network, const World& world,
                                                    std::span<const Population> populations);
 /// Surveys all populations and the passes.

@@ -1,3 +1,3 @@
-skylease_add_test(scenario skylease_scenario)
+skylease_add_test(scenario skylease_capacity skylease_scenario)
 target_compile_definitions(scenario_test PRIVATE
   SCENARIO_DIRECTORY="${PROJECT_SOURCE_DIR}/scenarios")

@@ -1,4 +1,4 @@
-#include "scenario/gateway_capacity.hpp"
+#include "capacity/gateway_capacity.hpp"
 
 #include <gmock/gmock.h>
 
@@ -24,20 +24,21 @@ area = { lat_deg = 0, lon_deg = 10, radius_km = 30 }
 min_rate_share = 1
 )" + terms));
   const World world = make_world(scenario);
-  return find_gateway_shortages(make_network(scenario, world), world);
+  return find_gateway_shortages(make_network(scenario, world), world, scenario.tunables);
 }
 
 TEST(GatewayCapacity, MinimumsMustFitWithoutAnyOneZone) {
-  EXPECT_THAT(find_shortages("min_rate_kbps = 4000"), ElementsAre());
-  EXPECT_THAT(find_shortages("min_rate_kbps = 4001"),
-              ElementsAre(HasSubstr("without zone:a, the gateways have 4 Gbit/s for 4.001")));
+  EXPECT_THAT(find_shortages("min_rate_kbps = 3500"), ElementsAre());
+  // Exactly 90% of 4 Gbit/s, but whole units carry more.
+  EXPECT_THAT(find_shortages("min_rate_kbps = 3600"),
+              ElementsAre(HasSubstr("without zone:a, the gateways have 3.6 Gbit/s for 3.6")));
   EXPECT_THAT(find_shortages("min_rate_kbps = 25000"),
-              ElementsAre(HasSubstr("even without a failure, the gateways have 24 Gbit/s")));
+              ElementsAre(HasSubstr("even without a failure, the gateways have 21.6 Gbit/s")));
 }
 
 TEST(GatewayCapacity, DedicatedCopiesCount) {
   EXPECT_THAT(find_shortages("min_rate_kbps = 3000\nprotection = 'dedicated'"),
-              ElementsAre(HasSubstr("for 6 Gbit/s")));
+              ElementsAre(HasSubstr("for 6.09")));
 }
 
 }  // namespace

@@ -1,8 +1,8 @@
 // Files that can be read in more than one way.
 #include <fmt/format.h>
 
+#include "capacity/gateway_capacity.hpp"
 #include "scenario/fixture.hpp"
-#include "scenario/gateway_capacity.hpp"
 #include "scenario/network_update.hpp"
 #include "scenario/utc_time.hpp"
 
@@ -431,8 +431,8 @@ TEST_F(InputAmbiguityTest, GatewaysCarryThePeakOfChangedMinimums) {
       load_text(shell_toml + gateway_toml + "capacity_gbps = 20\n" + population_toml +
                 format_change(20, 3'000'000) + format_change(30, 1));
   const World world = make_world(scenario);
-  EXPECT_THAT(find_gateway_shortages(make_network(scenario, world), world),
-              ElementsAre(HasSubstr("for 30 Gbit/s of minimums")));
+  EXPECT_THAT(find_gateway_shortages(make_network(scenario, world), world, scenario.tunables),
+              ElementsAre(HasSubstr("for 30.00")));
 }
 
 }  // namespace
