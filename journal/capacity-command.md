@@ -9,7 +9,7 @@ cluster's own admission control on the scenario's requests.
 
 ### Method
 
-The command submits the minimums of all populations within 3,000 km (farther with backhaul limits), in order of arrival, to
+The command submits the minimums of all populations within 3,000 km (farther with wide beams or backhaul limits), in order of arrival, but those of earlier populations first, to
 the cluster's own [admission control](../docs/capacity.md#what-fits), and repeats refused requests as
 terminals do. If none of the population's is refused for capacity, it adds copies until one is.
 
@@ -29,3 +29,28 @@ room go on filling after the first refusal.
 - The network is treated as one region, without `[[changes]]`.
 - Of the peaks before changes that release capacity, at most 8 are evaluated: those whose demand differs most from that of the others. Each repeats the computation.
 - Copies are evaluated only in the 128 tiles that fill fastest, which changed `capacity` by up to 1.4% in four populations.
+
+## Agreement with a cluster that has customers
+
+Three rules were considered for [who counts as an existing customer](bugs/capacity-offers-what-customers-hold.md). The populations of included files miss a population that is appended to a copy of the file.
+All other populations would put a town behind the population that is planned after it. So it is those that precede the chosen one.
+
+`benchmarks/capacity_agreement.py`, seeds 1 to 50: 192 to 600 satellites of 1 to 16 beams, some with limited feeders or gateways, and a town that fills 20 to 90% of its area. The new population has the default `arrival_s`.
+
+| Within 3% of the simulation | fcdbfdfd | Now |
+|---|---|---|
+| `capacity`, against a population of that size. It can only err upwards | 33 | 38 |
+| `admitted`, for a population that is half as large again | 6 | 33 |
+| A second simulation of the latter, whose users arrive at one instant and not within 2 s | | 29 |
+
+**The target of 3% on all 50 is missed.** `capacity` was at most 16 minimums too high. Its 12 misses are by at most 8, and all have under 110 admitted. The cluster differs from itself by up to 25%.
+
+In the two misses that were traced, both forecasts got the same loads in nearly the same order. In one, the cluster's refused at an instant that did not limit the command's, after 18 users instead of 24.
+In the other, the command admitted more when it repeated the refused requests. So the forecast's result depends on its history, and 3% needs a forecast whose result does not. These did not help:
+
+| Attempt | Result on 9 to 16 networks with a difference |
+|---|---|
+| Advance the forecast's epoch with the arrivals | One improved, from 3 to the simulated 0. Not kept |
+| Use the registry's `admit_requests` | No change |
+| Start the forecast up to 10 s later | Changes in three of nine, in both directions |
+| Simulate 90 s instead of 34, on all 50 | 39 and 32 within 3% |

@@ -77,7 +77,7 @@ and satellite passes, and [work.cpp](../src/core/work.cpp) has their costs. A no
 
 | Part | Behaviour |
 |---|---|
-| Threads | The event loop and each task lane have their own core. Nodes never compete for one |
+| Threads | The event loop and each task lane have their own core. Nodes compete for one only in a [CPU group](shared-cpus.md) |
 | Datagrams | They leave when the call ends or flushes them, so a kill before that loses them. Input queues have no bound |
 | Backlog | As in `run`, controllers handle their peers first and uplinks last, and input defers a due timer by 4 to 100 ms |
 | Accuracy | In the runs to which the costs were fitted, controllers, access nodes and terminal hosts get 63 to 89% of their real CPU time, and gateways 33 to 41% |

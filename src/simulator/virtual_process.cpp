@@ -18,7 +18,7 @@ namespace {
 /// A node whose timer stays due would stop virtual time.
 constexpr int max_immediate_timer_count = 100'000;
 
-/// Of a node that sleeps until a datagram. journal/shared-cpus.md has the calibration.
+/// Of a node that sleeps until a datagram. It is an estimate; see journal/shared-cpus.md.
 constexpr Duration datagram_wake_up_cost = 60us;
 
 thread_local const VirtualProcess* current_process = nullptr;

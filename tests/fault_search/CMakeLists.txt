@@ -67,6 +67,9 @@ set_tests_properties(fault_search.cases.jammed-before-a-cpu-shortage PROPERTIES
   PASS_REGULAR_EXPRESSION "interfered_grant_epochs=[0-9]+. without a CPU shortage from 0.000")
 add_replay_tests(cases/host-crash-in-election.toml)
 add_replay_tests(cases/failover-under-12000-satellites.toml)
+# The CPUs of the class `overload` suffice without its burst or fade.
+add_test(NAME fault_search.quick_seeds.overload_control
+  COMMAND fault_search --class overload --seed 1 --count 8 --jobs 1 --max-faults 0)
 # Regressions of the realistic classes.
 add_replay_tests(full_beams/*.toml --reseeds 2)
 # What former failures' seeds meant before a generator changed.
