@@ -60,8 +60,7 @@ Floor ClaimState::get_held_floor(const Link& link) const {
       (!pending->needs_backhaul || pending->guaranteed_epoch)) {
     return claimed;
   }
-  if ((pending->is_granted || pending->is_refused) &&
-      link.version > get_last_unaffected_epoch(pending->request_time))
+  if ((pending->is_granted || pending->is_refused) && link.version > pending->last_unaffected_epoch)
     return mapped_floor;
   Floor floor = pending->previous_floor;
   floor.unit_count = std::min<int>(floor.unit_count, units.get_units_on_beam(floor.beam));
@@ -130,9 +129,11 @@ void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim 
     reverses_claim |= !previous->is_refused && previous->claim.floor != claim.floor;
     claims.erase(previous);
   }
-  if (reverses_claim) outdated_epoch = get_last_unaffected_epoch(clock_.get_time());
+  const Duration map_advance = nodes_.get_node(node).map_advance;
+  if (reverses_claim) outdated_epoch = get_last_unaffected_epoch(clock_.get_time() + map_advance);
   claims.push_back({node, claim, false, get_next_request_time(), expiry, false, outdated_epoch,
-                    previous_floor, link && exceeds_backhaul(*link, claim.floor)});
+                    previous_floor, link && exceeds_backhaul(*link, claim.floor), std::nullopt,
+                    get_last_unaffected_epoch(get_next_request_time() + map_advance)});
   reviews_.schedule_review(terminal.user, expiry);
 }
 

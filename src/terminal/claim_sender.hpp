@@ -26,6 +26,7 @@ struct PendingClaim {
   Floor previous_floor;                   ///< What the link holds until the node grants `claim`.
   bool needs_backhaul = false;            ///< See `ClaimSender::exceeds_backhaul`.
   std::optional<Epoch> guaranteed_epoch;  ///< Of the map that is certain to have the floor.
+  Epoch last_unaffected_epoch = initial_epoch;  ///< Of the last map that can precede `claim`.
 };
 
 /// The floor on `node` has only `kept_units` from `epoch` on.

@@ -94,6 +94,8 @@ bool MapReceiver::handle_segment(AccessNodeId node, const wire::MapSegment& segm
   if (segment.has_lead_ms()) {
     const Time sent = get_epoch_start(part->map.epoch()) - segment.lead_ms() * 1ms;
     session.max_delay = std::max(session.max_delay, clock_.get_time() - sent);
+    nodes_.get_node(node).map_advance =
+        std::clamp<Duration>(segment.lead_ms() * 1ms - max_map_lead, 0ms, max_map_advance);
   }
   for (const std::string& payload : session.stream.receive_segment(segment.segment())) {
     if (!part) part = parse_part(payload);  // Only the first payload is that of `segment`.

@@ -27,6 +27,7 @@ struct Lapse {
 /// users, `BeaconMonitor` writes `beacon_missed`, and `MapReceiver` the rest.
 struct NodeState {
   Epoch renewed_epoch = initial_epoch;  ///< Of the last complete map.
+  Duration map_advance{};               ///< How much earlier than any usual one the last map left.
   /// Oldest first. A link applies them when it is next visited, so a late map costs no more than
   /// a punctual one.
   std::vector<Lapse> lapses;
