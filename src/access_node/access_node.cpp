@@ -14,6 +14,7 @@
 #include "access_node/grant_horizon.hpp"
 #include "access_node/interruption_monitor.hpp"
 #include "access_node/map_advance.hpp"
+#include "access_node/map_spread.hpp"
 #include "access_node/region_session.hpp"
 #include "access_node/schedule_log.hpp"
 #include "core/random.hpp"
@@ -24,6 +25,9 @@ namespace access_node {
 namespace {
 
 constexpr Epoch no_epoch = std::numeric_limits<Epoch>::min();
+constexpr Duration max_map_spread = 75ms;
+/// The bound on a clock's lead can grow by this much before the spread has followed it.
+constexpr Duration spread_margin = 5ms;
 
 /// Returns how long before an epoch node `id` sends its maps. Nodes differ, to spread the load.
 Duration get_map_lead(AccessNodeId id) {
@@ -102,6 +106,7 @@ class AccessNode final : public Node, public BeamInspector {
     const MessageCounters& counters = shared_.counters;
     Metrics metrics{{"serving", shared_.serving},
                     {"map_advance_seconds", to_seconds(map_advance_.get_advance())},
+                    {"map_spread_seconds", to_seconds(map_spread_.get_advance())},
                     {"accepted_plans_total", counters.accepted_plans},
                     {"stale_term_messages_total", counters.stale_term_messages},
                     {"other_rejections_total", counters.other_rejections},
@@ -143,8 +148,15 @@ class AccessNode final : public Node, public BeamInspector {
     const Duration lead = shared_.links.get_placement().has_contended_beam()
                               ? get_contended_map_lead(shared_.links.get_update_count())
                               : map_lead_;
-    return std::min(std::max(map_advance_.get_advance(), lead - map_lead_),
-                    max_clock_error - clock_.get_max_lead());
+    return std::min(
+        std::max({map_advance_.get_advance(), map_spread_.get_advance(), lead - map_lead_}),
+        max_clock_error - clock_.get_max_lead());
+  }
+  /// Spreading shortens no renewal. Preemptions on a contended beam depend on the time of its maps.
+  Duration get_max_spread() const {
+    if (shared_.links.get_placement().has_contended_beam()) return 0ms;
+    return std::clamp<Duration>(max_unshortened_earliness - spread_margin - clock_.get_max_lead(),
+                                0ms, max_map_spread);
   }
   Time get_map_time(Epoch epoch) const {
     return get_epoch_start(epoch) - map_lead_ - get_advance();
@@ -171,12 +183,18 @@ class AccessNode final : public Node, public BeamInspector {
 
   void run_due_epochs() {
     const Time now = clock_.get_time();
-    map_advance_.begin_epoch(now - get_map_time(*next_epoch_));
+    const Duration timer_delay = now - get_map_time(*next_epoch_);
+    map_advance_.begin_epoch(timer_delay);
+    if (mode_ != Announcer::Mode::silent)
+      map_spread_.begin_epoch(timer_delay, get_link_count(), get_max_spread());
     if (map_advance_.get_advance() >= max_map_advance / 3) paths_.note_cpu_shortage();
     paths_.send_probes(is_starting() || clock_.needs_samples());
     if (clock_.needs_terminal_time()) sample_next_host();
-    // An epoch is skipped only once the next one's maps would be due without an advance.
-    next_epoch_ = std::max(*next_epoch_, get_epoch(now + map_lead_));
+    // An epoch is skipped only once the next one's maps would be due without an advance. Hosts
+    // detect a pause by that, so the spread of a punctual node counts.
+    const Duration spread = std::max(
+        std::min(map_spread_.get_advance(), get_advance()) - map_advance_.get_advance(), 0us);
+    next_epoch_ = std::max(*next_epoch_, get_epoch(now + map_lead_ + spread));
     const Epoch due_epoch = std::max(*next_epoch_, get_due_epoch());
     while (next_epoch_ && *next_epoch_ <= due_epoch) {
       run_epoch(*next_epoch_, get_epoch_start(*next_epoch_) - now);
@@ -468,6 +486,7 @@ class AccessNode final : public Node, public BeamInspector {
   Identity self_;
   Duration map_lead_;
   MapAdvance map_advance_{map_lead_};
+  MapSpread map_spread_{self_.id};
   std::size_t beacon_link_count_;
   Duration startup_silence_;
   std::optional<Time> silence_start_;  ///< Absent once the silence has ended.
