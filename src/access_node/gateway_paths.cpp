@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container/flat_set.hpp>
 
+#include "core/random.hpp"
 #include "core/timing.hpp"
 #include "topology/avoidance.hpp"
 #include "topology/backhaul.hpp"
@@ -31,6 +32,15 @@ constexpr std::size_t later_search_probe_count = 4;
 /// count as silence must leave time for a reply, unless the node has had none since it slept.
 constexpr Duration min_count_interval = max_round_trip / failover_epochs;
 
+/// Nodes that start together review in different epochs, because a review triples their probes.
+Time get_next_review_time(AccessNodeId id, Time now) {
+  constexpr auto interval_epochs =
+      static_cast<std::uint64_t>(gateway_review_interval / epoch_duration);
+  const std::uint64_t elapsed_epochs =
+      (mix_bits(to_index(id)) / 2 + get_epoch(now)) % interval_epochs;
+  return now + gateway_review_interval - static_cast<Epoch>(elapsed_epochs) * epoch_duration;
+}
+
 }  // namespace
 
 GatewayPaths::GatewayPaths(const Identity& self, EpochClock& clock)
@@ -56,7 +66,7 @@ void GatewayPaths::send_probes(bool samples_clock) {
   const bool reviews = self_.context.get_time() >= next_review_time_ && clock_.is_synchronized();
   if (reviews) {
     update_ranking();
-    next_review_time_ = self_.context.get_time() + gateway_review_interval;
+    next_review_time_ = get_next_review_time(self_.id, self_.context.get_time());
   }
 
   boost::container::flat_set<GatewayId> gateways{active_};
