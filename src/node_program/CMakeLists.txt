@@ -32,7 +32,7 @@ set(runtime_sources
   authenticator background_logging child_process cipher cluster_directory control_channel
   cpu_placement daemon data_directory datagram disk_writer heap_reserve history_recorder keys
   machine_load node_file_reader node_loop node_process output_lock posix replay_filter replica_locks
-  role_adapter supervised_arguments task_thread transport udp_socket)
+  role_adapter supervised_arguments task_thread time_slice transport udp_socket)
 list(JOIN runtime_sources | runtime_pattern)
 set_property(GLOBAL PROPERTY node_sources_of_skylease_runtime ${runtime_pattern})
 set_property(GLOBAL PROPERTY node_sources_of_skylease_deployment "impairments|nodes|path_delays")

@@ -27,7 +27,8 @@ constexpr int message_to_query_time_ratio = 4;
 constexpr Duration min_stall = 2ms;
 constexpr Duration late_timer_threshold = 20ms;
 /// Wake-ups are most of an access node's CPU time. One that waits this long for a CPU therefore
-/// reads its socket only twice per epoch, until `shortage_duration` has passed without such a wait.
+/// wakes for only one message between two timers, and then reads its socket twice per epoch. That
+/// ends once `shortage_duration` has passed without such a wait.
 constexpr Duration shortage_wake_up_latency = 3ms;
 constexpr Duration shortage_duration = 500ms;
 constexpr Duration shortage_poll_interval = epoch_duration / 2;
@@ -144,6 +145,7 @@ void NodeLoop::run_node(Node& node) {
     const Time timer = node.get_next_timer();
     if (timer_gate.should_fire_timer(now, timer <= now + clock_offset_, oldest_arrival)) {
       if (now > 0s && timer < now + clock_offset_ - late_timer_threshold) ++late_timer_count_;
+      last_timer_time_ = timer - clock_offset_;
       node.handle_timer();
       has_fired_timer = true;
       trim_heap_if_due(node, now);
@@ -175,8 +177,8 @@ NodeLoop::Readiness NodeLoop::wait_for_events(const Node& node) {
                round_up_time(transport.get_next_departure(), departure_interval));
   timeout = std::clamp(transport_time, now, now + timeout) - now;
   if (is_rotating) timeout = std::min(timeout, rotation_poll_interval);
-  const bool polls_socket =
-      resources_.role == Role::access_node && now < cpu_shortage_end_ && timeout <= epoch_duration;
+  const bool polls_socket = resources_.role == Role::access_node && now < cpu_shortage_end_ &&
+                            urgent_input_time_ >= last_timer_time_ && timeout <= epoch_duration;
   if (polls_socket) {
     if (timeout > shortage_poll_interval) timeout /= 2;
     ++shortage_poll_count_;
@@ -236,6 +238,7 @@ void NodeLoop::deliver_messages(Node& node, Time now) {
       deferral_ =
           std::max(std::min(wait_end_, now) - std::max(message->due_time, min_delivery_time_), 0us);
     }
+    if (!message->envelope.is_deferrable) urgent_input_time_ = now;
     node.handle_message(message->envelope, message->payload);
     advance_input_time();
     const Time end = get_record_time();

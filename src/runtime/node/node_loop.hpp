@@ -100,6 +100,8 @@ class NodeLoop final : public NodeContext {
   Time wait_end_{};           ///< When the last wait should have ended at the latest.
   Time query_pause_end_ = Time::min();  ///< Until then, due messages go ahead of commands.
   Time cpu_shortage_end_ = Time::min();
+  Time last_timer_time_ = Time::min();    ///< When the last timer that fired was due.
+  Time urgent_input_time_ = Time::min();  ///< Of the last message that was not deferrable.
   bool is_stopping_ = false;
   bool is_draining_ = false;
   bool is_cut_from_gateways_ = false;

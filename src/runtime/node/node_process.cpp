@@ -21,6 +21,7 @@
 #include "runtime/node_key.hpp"
 #include "runtime/system/daemon.hpp"
 #include "runtime/system/output_lock.hpp"
+#include "runtime/system/time_slice.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -29,6 +30,9 @@ namespace {
 constexpr std::size_t max_output_backlog_bytes = std::size_t{64} << 20;
 constexpr Duration port_release_timeout = 10s;
 constexpr Duration bind_retry_interval = 20ms;
+/// Shorter than the kernel's default with four or more CPUs, so that a host applies the maps that
+/// have arrived before the access nodes on its machine send more.
+constexpr Duration host_time_slice = 700us;
 
 /// Must precede the creation of threads, which inherit the signal mask.
 FileDescriptor create_signal_descriptor() {
@@ -195,6 +199,7 @@ void run_node_process(const NodeProcessOptions& options, RoleAdapter& adapter) {
     ::mallopt(M_TRIM_THRESHOLD, 4 << 20);
   }
   const std::jthread heap_reserver = reserve_heap(reserve_bytes);
+  if (address.role == Role::terminal_host) request_time_slice(host_time_slice);
   spdlog::info("{} started at {:.3f} s, first_start={}", get_node_name(network, address),
                to_seconds(clock.get_time()), options.first_start);
   loop.run_node(*node);
