@@ -39,14 +39,15 @@ constexpr Duration get_batch_interval(Role role) {
 }
 
 /// Returns the class of the next message for a node of `role`, given the earliest arrival time in
-/// each class. One must be at most `now`. Expired bulk messages go ahead of regular ones, because
-/// the node only discards them, and its input delay would otherwise grow without a bound.
+/// each class. One must be at most `now`. A gateway's expired bulk messages go ahead of regular
+/// ones, which it would otherwise discard for the input delay that those cause.
 constexpr InputClass select_input_class(Role role,
                                         const std::array<Time, input_class_count>& arrivals,
                                         Time now) {
   if (arrivals[to_index(InputClass::peer)] <= now) return InputClass::peer;
   for (const InputClass bulk_class : {InputClass::downlink, InputClass::uplink}) {
-    if (arrivals[to_index(bulk_class)] < now - get_max_bulk_delay(role)) return bulk_class;
+    if (role == Role::gateway && arrivals[to_index(bulk_class)] < now - get_max_bulk_delay(role))
+      return bulk_class;
   }
   for (const InputClass due_class : {InputClass::regular, InputClass::downlink}) {
     if (arrivals[to_index(due_class)] <= now) return due_class;

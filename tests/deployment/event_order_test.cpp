@@ -45,11 +45,11 @@ TEST(InputClassTest, GatewayForwardsSessionsThenDownlinksThenUplinks) {
   EXPECT_EQ(classify_message({controller, node, GatewayId{0}}, message), InputClass::regular);
 }
 
-TEST(InputClassTest, ExpiredUplinksGoAheadOfAllButPeers) {
+TEST(InputClassTest, ExpiredUplinksGoFirstOnlyAtAGateway) {
   const std::array<Time, input_class_count> arrivals{3s, 1900ms, infinite_time, 1500ms};
-  EXPECT_EQ(select_input_class(Role::controller, arrivals, 2s), InputClass::regular);
+  EXPECT_EQ(select_input_class(Role::gateway, {3s, 1900ms, 3s, 1800ms}, 2s), InputClass::regular);
   EXPECT_EQ(select_input_class(Role::gateway, arrivals, 2s), InputClass::uplink);
-  EXPECT_EQ(select_input_class(Role::controller, arrivals, 2600ms), InputClass::uplink);
+  EXPECT_EQ(select_input_class(Role::controller, arrivals, 2600ms), InputClass::regular);
   EXPECT_EQ(select_input_class(Role::controller, arrivals, 3s), InputClass::peer);
 }
 
