@@ -16,6 +16,8 @@ constexpr std::size_t ranking_growth_factor = 8;
 constexpr int prompt_fence_count = 4;
 /// More segments in flight follow a loss, or would delay the maps that they were deferred to.
 constexpr std::size_t max_deferrable_backlog = 6;
+/// Behind a longer backlog, segments are acknowledged together, once per tick.
+constexpr Duration max_prompt_input_delay = 2 * slice_duration;
 
 }  // namespace
 
@@ -121,7 +123,20 @@ void NodeSession::handle_segment(const wire::SessionSegment& message, GatewayId 
     planner_.set_draining(node_, message.draining());
     confirm_passes();
   }
-  send_segments(state_.stream.owes_urgent_acknowledgement());
+  if (state_.stream.owes_urgent_acknowledgement() &&
+      environment_.context.get_input_delay() > max_prompt_input_delay) {
+    state_.burst = Burst::arriving;
+  } else {
+    send_segments(state_.stream.owes_urgent_acknowledgement());
+  }
+}
+
+// The segments of a burst overtake each other. A gap in an acknowledgement would make the node
+// repeat those that are only waiting in this leader's input queue.
+void NodeSession::acknowledge_burst() {
+  if (state_.burst == Burst::none) return;
+  state_.burst = state_.burst == Burst::arriving ? Burst::paused : Burst::none;
+  send_segments(true);
 }
 
 bool NodeSession::apply_lease_report(const std::string& payload) {
@@ -196,6 +211,7 @@ void NodeSession::connect_node() {
 }
 
 void NodeSession::handle_timer(Time now) {
+  acknowledge_burst();
   // A connected node owes a reply only once it has been sent a plan.
   Time awaited_since = last_reply_time_;
   if (state_.connected) {
@@ -334,6 +350,7 @@ void NodeSession::send_segments(bool acknowledge) {
   segment.set_reply_overdue(path_in_doubt);
   bool uses_two_paths = std::exchange(state_.duplicates_next_segment, false) || path_in_doubt;
   for (; next; next = state_.stream.poll_segment(environment_.get_time())) {
+    if (state_.burst != Burst::none) next->clear_received_bitmap();
     *segment.mutable_segment() = std::move(*next);
     if (uses_two_paths) {
       send_on_two_paths(message);

@@ -57,6 +57,10 @@ class NodeSession {
     Time sent{};
   };
 
+  /// Of the segments that this leader reads behind a backlog: whether one came in this tick, or in
+  /// the previous one.
+  enum class Burst : std::uint8_t { none, arriving, paused };
+
   /// What ends with a session.
   struct State {
     std::uint64_t number = 0;
@@ -67,6 +71,7 @@ class NodeSession {
     std::vector<UserLease> reported_claims;
     bool leases_complete = false;
     bool connected = false;
+    Burst burst = Burst::none;
     bool duplicates_next_segment = false;
     bool provisional = false;  ///< The access node has only had fences of a candidate.
     std::vector<ForeignLoad> foreign_loads;
@@ -80,6 +85,7 @@ class NodeSession {
   };
 
   void restart_session();
+  void acknowledge_burst();
   void confirm_incarnation(std::uint64_t incarnation);
   void update_confirmation();
   /// Returns true if the changes of this pass wait for the periodic one.
