@@ -37,7 +37,7 @@ Open: if a terminal is moved or its terms change within 1.5 s before a planned t
 
 A record holds one terminal's day, so a month is 31 rows. The table is in order of insertion, not by terminal: today's rows then share pages, where a key by terminal would dirty 4 KiB per update.
 
-A gap between records is not assumed to be downtime, because a restored backup has the same gap. Downtime needs a witness: the launcher's stored last time, a stopped process, or the registry.
+What was owed, and to whom, comes from the registry: see [owed-service.md](owed-service.md). A gap between records is not assumed to be downtime, because a restored backup has the same gap. Downtime needs a witness: the launcher's stored last time, a stopped process, or the registry.
 
 | Read of 31 days, 1,000 terminals, 396 days stored (88 MB) | Time |
 |---|---|
@@ -61,7 +61,7 @@ So each machine of `up` has all records and answers alone, and an empty or damag
 | Event | Result |
 |---|---|
 | A machine is lost | Up to 35 s of its customers' records become unknown. From the host's last poll of the registry until the [takeover](../docs/machines.md#takeover) is `platform_down` |
-| Two instances of a host overlap | An epoch is served if either served it. Otherwise the higher assignment decides. None counts twice |
+| Two instances of a host overlap | An epoch is served if either served it. Otherwise the higher assignment decides. Neither an epoch nor its bytes count twice |
 | `down`, or a crash | The time until the next `up` becomes `platform_down` |
 | `restore` | A [backup](../docs/operations.md#backup-and-restore) has the records. The time since it is unknown, unless another machine has later ones |
 | The disk is full or hangs | The hosts keep up to 500,000 records in memory, and the launcher logs a warning |

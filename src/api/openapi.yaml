@@ -48,7 +48,7 @@ paths:
             enum: [inactive, requesting, refused, admitted, suspended, released, changing]
         - name: search
           in: query
-          description: A part of the name or the fleet. The case of ASCII letters is ignored
+          description: A part of the name or the fleet. The case of letters is ignored
           schema: {type: string}
         - {name: first_user, in: query, schema: {type: integer, minimum: 0, default: 0}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
@@ -216,9 +216,10 @@ paths:
         - {$ref: "#/components/parameters/To"}
         - {$ref: "#/components/parameters/Format"}
         - {$ref: "#/components/parameters/Table"}
+        - {$ref: "#/components/parameters/AllowStaleCsv"}
       responses:
         "200":
-          description: The totals, each day and each outage
+          description: The totals, each day and each outage. A CSV has separate rows for each fleet
           content:
             application/json: {schema: {$ref: "#/components/schemas/TerminalUsage"}}
             text/csv: {schema: {type: string}}
@@ -235,6 +236,7 @@ paths:
         - {$ref: "#/components/parameters/To"}
         - {$ref: "#/components/parameters/Format"}
         - {$ref: "#/components/parameters/Table"}
+        - {$ref: "#/components/parameters/AllowStaleCsv"}
       responses:
         "200":
           description: The totals, each day and each terminal
@@ -680,6 +682,11 @@ components:
       schema: {type: string, format: date}
     To: {name: to, in: query, description: The last UTC day. By default today, schema: {type: string, format: date}}
     Format: {name: format, in: query, schema: {type: string, enum: [json, csv], default: json}}
+    AllowStaleCsv:
+      name: allow_stale
+      in: query
+      description: Without it, a request for CSV has status 503 while the JSON has is_stale
+      schema: {type: boolean, default: false}
     Table:
       name: table
       in: query
@@ -868,6 +875,12 @@ components:
       type: number
       nullable: true
 
+    IsUsageStale:
+      description: >-
+        This machine is cut off from the others or the registry, or is still copying the records.
+        The answer can lack served, lost and owed time
+      type: boolean
+
     UsageDay:
       type: object
       required: [date, availability, served_s, outage_s, unknown_s, outage_s_by_cause, downlink_bytes, uplink_bytes]
@@ -883,8 +896,9 @@ components:
 
     TerminalUsage:
       type: object
-      required: [user, name, fleet, from, to, days, outages, availability, served_s, outage_s, unknown_s, outage_s_by_cause, downlink_bytes, uplink_bytes]
+      required: [user, name, fleet, from, to, days, outages, availability, served_s, outage_s, unknown_s, outage_s_by_cause, downlink_bytes, uplink_bytes, is_stale]
       properties:
+        is_stale: {$ref: "#/components/schemas/IsUsageStale"}
         user: {type: integer}
         name: {type: string, nullable: true}
         fleet: {type: string, nullable: true}
@@ -914,8 +928,9 @@ components:
 
     FleetUsage:
       type: object
-      required: [fleet, from, to, days, terminals, availability, served_s, outage_s, unknown_s, outage_s_by_cause, downlink_bytes, uplink_bytes]
+      required: [fleet, from, to, days, terminals, availability, served_s, outage_s, unknown_s, outage_s_by_cause, downlink_bytes, uplink_bytes, is_stale]
       properties:
+        is_stale: {$ref: "#/components/schemas/IsUsageStale"}
         fleet: {type: string}
         from: {type: string, format: date}
         to: {type: string, format: date}
@@ -979,11 +994,12 @@ components:
       description: Null before the end, and if the run ended with an error
       type: object
       nullable: true
-      required: [result, directory, invalid_reasons, violations, min_rate_availability]
+      required: [result, directory, invalid_reasons, warnings, violations, min_rate_availability]
       properties:
         result: {type: string, enum: [pass, fail, invalid, not_checked]}
         directory: {type: string}
         invalid_reasons: {type: array, items: {type: string}}
+        warnings: {type: array, items: {type: string}, description: What qualifies the result}
         violations: {type: object, additionalProperties: {type: integer}}
         min_rate_availability: {type: number, nullable: true}
 
@@ -1100,8 +1116,8 @@ components:
               tile: {type: integer}
               lat_deg: {type: number}
               lon_deg: {type: number}
-              spare_rate_bps: {type: integer, format: int64, description: "The further open-ended minimums that its satellites carry, without any loss or fade margin"}
-              used_share: {type: number, description: "Of its satellites' capacity, by its own minimums, its neighbours and bookings"}
+              spare_rate_bps: {type: integer, format: int64, description: "An estimate of the further open-ended minimums that its satellites carry, without any loss or fade margin. A quote tells what can be sold"}
+              used_share: {type: number, description: "Of its satellites' capacity, by its own minimums, its neighbours and bookings. It includes a margin until requests have filled half of the area, and can then be lower for the same minimums"}
 
     WorstTiles:
       type: object

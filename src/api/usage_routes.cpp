@@ -101,12 +101,19 @@ std::string format_epoch(const UsageSelection& selection, Epoch epoch) {
 /// The CSV that a request asks for, if any.
 class UsageTable {
  public:
-  UsageTable(const QueryReader& parameters, const UsageSelection& selection)
+  /// A CSV cannot say that it is stale, so the request must allow that.
+  UsageTable(const QueryReader& parameters, const UsageSelection& selection, bool is_stale)
       : selection_(selection),
         is_requested_(parameters.read_choice("format", {"json", "csv"}) == "csv"),
         name_(parameters.read_choice("table", {"days", "outages", "terminals"})) {
     if (!is_requested_ && !name_.empty())
       throw InputError("query parameter table: requires format = csv");
+    const bool allows_stale = parameters.read_choice("allow_stale", {"false", "true"}) == "true";
+    if (is_requested_ && is_stale && !allows_stale) {
+      throw runtime::UnavailableError(
+          "this machine's service records can be incomplete; ask another machine, or set the "
+          "query parameter allow_stale = true");
+    }
     if (name_ == "outages") {
       csv_.add_row("user", "name", "fleet", "start", "end", "duration_s", "cause");
     } else {
@@ -121,17 +128,16 @@ class UsageTable {
 
   void add_terminal(const TerminalUsage& usage) {
     if (name_ == "outages") {
-      for (const auto& [epochs, cause] : usage.outages) {
-        csv_.add_row(usage.user, usage.name, usage.fleet, format_epoch(selection_, epochs.start),
-                     format_epoch(selection_, epochs.end),
+      for (const auto& [epochs, cause, membership_index] : usage.outages) {
+        csv_.add_row(usage.user, usage.name, usage.memberships[membership_index].fleet,
+                     format_epoch(selection_, epochs.start), format_epoch(selection_, epochs.end),
                      format_duration(epochs.end - epochs.start),
                      customer::outage_cause_names[to_index(cause)]);
       }
-    } else if (name_ == "terminals") {
-      add_row(usage, dates_.front(), dates_.back(), usage.sum_days());
+    } else if (selection_.fleet.empty() && !usage.memberships.empty()) {
+      for (const usage::Membership& membership : usage.memberships) add_rows(usage, membership);
     } else {
-      for (std::size_t index = 0; index < dates_.size(); ++index)
-        add_row(usage, dates_[index], dates_[index], usage.days[index]);
+      add_rows(usage, {usage.fleet, 0, usage.days});
     }
     if (csv_.get_text().size() <= max_csv_bytes) return;
     throw InputError(fmt::format("the CSV exceeds {} MiB; select fewer days", max_csv_bytes >> 20));
@@ -146,12 +152,23 @@ class UsageTable {
     return fmt::format("{}", to_duration_s(epoch_count));
   }
 
-  void add_row(const TerminalUsage& usage, const std::string& first_date,
+  void add_rows(const TerminalUsage& usage, const usage::Membership& membership) {
+    const auto dates =
+        std::span(dates_).subspan(membership.first_day_index, membership.days.size());
+    if (name_ == "terminals") {
+      return add_row(usage, membership.fleet, dates.front(), dates.back(),
+                     usage::sum_totals(membership.days));
+    }
+    for (std::size_t index = 0; index < dates.size(); ++index)
+      add_row(usage, membership.fleet, dates[index], dates[index], membership.days[index]);
+  }
+
+  void add_row(const TerminalUsage& usage, const std::string& fleet, const std::string& first_date,
                const std::string& last_date, const UsageTotals& totals) {
-    csv_.add_row(
-        usage.user, usage.name, usage.fleet, first_date, last_date, totals.get_availability(),
-        format_duration(totals.served_epochs), format_duration(totals.count_lost_epochs()),
-        format_duration(totals.unknown_epochs), totals.downlink_bytes, totals.uplink_bytes);
+    csv_.add_row(usage.user, usage.name, fleet, first_date, last_date, totals.get_availability(),
+                 format_duration(totals.served_epochs), format_duration(totals.count_lost_epochs()),
+                 format_duration(totals.unknown_epochs), totals.downlink_bytes,
+                 totals.uplink_bytes);
   }
 
   const UsageSelection& selection_;
@@ -176,7 +193,8 @@ HttpResponse get_terminal_usage(ClusterView& view, const fs::path& path,
   const QueryReader parameters(request);
   UsageSelection selection = read_selection(view, parameters);
   selection.fleet = request.permission.fleet;
-  UsageTable table(parameters, selection);
+  const bool is_stale = view.get_control().are_records_stale();
+  UsageTable table(parameters, selection, is_stale);
   if (!view.get_deployment().world.is_external(user) && !request.permission.is_fleet()) {
     throw HttpError(HttpStatus::conflict,
                     fmt::format("user {} is not an external terminal, and has no service records",
@@ -198,9 +216,10 @@ HttpResponse get_terminal_usage(ClusterView& view, const fs::path& path,
     return table.make_response();
   }
   Json object = describe_totals(usage);
+  object["is_stale"] = is_stale;
   add_days(selection, usage, object);
   Json& outages = object["outages"] = Json::array();
-  for (const auto& [epochs, cause] : usage.outages) {
+  for (const auto& [epochs, cause, membership_index] : usage.outages) {
     outages.push_back({{"start", format_epoch(selection, epochs.start)},
                        {"start_s", to_duration_s(epochs.start)},
                        {"duration_s", to_duration_s(epochs.end - epochs.start)},
@@ -213,7 +232,8 @@ HttpResponse get_fleet_usage(ClusterView& view, const fs::path& path, const Rout
   const QueryReader parameters(request);
   UsageSelection selection = read_selection(view, parameters);
   selection.fleet = request.get_fleet();
-  UsageTable table(parameters, selection);
+  const bool is_stale = view.get_control().are_records_stale();
+  UsageTable table(parameters, selection, is_stale);
   TerminalUsage fleet{.days = std::vector<UsageTotals>(selection.count_days())};
   Json terminals = Json::array();
   read_store(path, [&](usage::UsageStore& store) {
@@ -239,7 +259,7 @@ HttpResponse get_fleet_usage(ClusterView& view, const fs::path& path, const Rout
     }
   });
   if (table.is_requested()) return table.make_response();
-  Json object = {{"fleet", selection.fleet}};
+  Json object = {{"fleet", selection.fleet}, {"is_stale", is_stale}};
   add_totals(fleet.sum_days(), object);
   add_days(selection, fleet, object);
   object["terminals"] = std::move(terminals);
@@ -250,7 +270,7 @@ HttpResponse get_fleet_usage(ClusterView& view, const fs::path& path, const Rout
 
 void add_usage_routes(Router& router, ClusterView& view, const fs::path& directory) {
   const fs::path path = usage::get_store_path(directory);
-  const RouteOptions options{.query_parameters = {"from", "to", "format", "table"},
+  const RouteOptions options{.query_parameters = {"from", "to", "format", "table", "allow_stale"},
                              .permits_fleet_tokens = true,
                              .is_bulk_request = [](const HttpRequest&) { return true; }};
   router.add_route("GET", "/v1/terminals/{user}/usage",

@@ -6,6 +6,7 @@
 
 #include "customer/bookings.hpp"
 #include "customer/transitions.hpp"
+#include "registry/obligation_recorder.hpp"
 
 namespace skylease::registry {
 namespace {
@@ -47,6 +48,7 @@ std::uint32_t get_required_version(const wire::RegistryOperation& operation) {
 
 void CustomerTable::apply_entry(std::string_view bytes, const OutcomeObserver& observer) {
   const auto entry = decode_message<wire::RegistryEntry>(bytes);
+  if (recorder_) recorder_->begin_entry(entry, cursor_);
   if (entry.term() != cursor_.term()) begin_term(entry.term());
   if (entry.visible_revision() > 0) {
     std::erase_if(released_names_, [&](const auto& released) {
@@ -275,6 +277,7 @@ void CustomerTable::commit_row(wire::Customer& row) {
   const std::uint64_t previous_revision = row.revision();
   cursor_.set_revision(cursor_.revision() + 1);
   row.set_revision(cursor_.revision());
+  if (recorder_) recorder_->record_change(rows_.find_row(to_id<UserId>(row.user())), row);
   store_row(row, previous_revision);
   observer_(row);
 }

@@ -10,6 +10,8 @@
 
 namespace skylease::registry {
 
+class ObligationRecorder;
+
 inline constexpr std::uint32_t log_format_version = 1;
 /// Of the entries and snapshots with fields that a program of version 1 would silently ignore.
 inline constexpr std::uint32_t extended_format_version = 2;
@@ -32,8 +34,9 @@ class CustomerTable {
   using OutcomeObserver = std::function<void(const wire::RegistryOperation&, Outcome)>;
 
   /// Of `network`, only the users of each terminal host are read, which never change.
-  CustomerTable(const Network& network, RowObserver observer)
-      : network_(&network), observer_(std::move(observer)) {}
+  CustomerTable(const Network& network, RowObserver observer,
+                ObligationRecorder* recorder = nullptr)
+      : network_(&network), observer_(std::move(observer)), recorder_(recorder) {}
 
   /// Calls `observer` after each operation. Throws `std::runtime_error` on an unknown format.
   void apply_entry(std::string_view bytes, const OutcomeObserver& observer);
@@ -94,6 +97,7 @@ class CustomerTable {
 
   const Network* network_;
   RowObserver observer_;
+  ObligationRecorder* recorder_;
   customer::CustomerRows rows_;
   std::map<TerminalHostId, Feed> feeds_;
   RangeMap ranges_;

@@ -1,6 +1,7 @@
 #include "registry/host_feed.hpp"
 
 #include "customer/feed_limits.hpp"
+#include "registry/obligation_recorder.hpp"
 
 namespace skylease::registry {
 namespace {
@@ -14,9 +15,7 @@ constexpr Duration overload_report_lifetime = 5s;
 /// An overload that lasts this long shows a lack of CPU time, and not a burst. One timely poll
 /// would release all waiting changes at once, so the host counts as overloaded for as long again.
 constexpr Duration min_sustained_overload = 1s;
-/// Only `recover` and `restore` raise the term by this much at once.
-constexpr Term min_recovery_term_step = 100'000;
-/// After that, a leader waits this long for the first poll of each instance.
+/// After `recover` or `restore`, a leader waits this long for the first poll of each instance.
 constexpr Duration recovery_poll_timeout = 2s;
 
 template <typename Actions>

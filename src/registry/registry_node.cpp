@@ -38,7 +38,7 @@ RegistryNode::RegistryNode(const Network& network, NodeOptions options, NodeCont
                    options.tunables, options.run_end, specification_,          std::move(routes)} {}
 
 CustomerTable RegistryNode::make_table() {
-  return {network_, std::bind_front(&RegistryNode::handle_row, this)};
+  return {network_, std::bind_front(&RegistryNode::handle_row, this), &obligations_};
 }
 
 void RegistryNode::handle_message(const Envelope& envelope, std::string_view payload) {
@@ -201,6 +201,7 @@ void RegistryNode::handle_row(const wire::Customer& row) {
 std::string RegistryNode::save_snapshot() {
   wire::RegistrySnapshot tables;
   tables.set_specification(specification_.save_snapshot());
+  obligations_.save_records(tables);
   return table_.finish_snapshot() + charges_.finish_snapshot() + tables.SerializeAsString();
 }
 
@@ -214,6 +215,7 @@ void RegistryNode::load_snapshot(std::string_view snapshot) {
   const wire::RegistrySnapshot tables = table_.load_snapshot(snapshot);
   for (const wire::ChargeChanges& changes : tables.charges()) charges_.apply_changes(changes);
   specification_.load_snapshot(tables.specification());
+  obligations_.load_records(tables);
   for (const std::uint32_t first_user : std::views::keys(table_.get_ranges())) {
     add_unacknowledged_changes(to_id<UserId>(first_user), 1, table_.get_cursor().revision());
   }

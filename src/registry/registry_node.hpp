@@ -4,6 +4,7 @@
 
 #include "membership/member_replacer.hpp"
 #include "registry/leadership.hpp"
+#include "registry/obligation_recorder.hpp"
 
 namespace skylease::registry {
 
@@ -30,6 +31,8 @@ class RegistryNode final : public Node, private raft::Host {
     return leadership_ ? leadership_->get_holds().get_shortfalls() : std::nullopt;
   }
   wire::LayoutAnswer answer_layout_query(const wire::LayoutQuery& query);
+  /// See `ObligationRecorder::answer_query`.
+  std::string read_usage(const std::string& query) { return obligations_.answer_query(query); }
   // See `raft::Replica` for these.
   std::string describe_status() const;
   void raise_term(Term min_term);
@@ -67,6 +70,7 @@ class RegistryNode final : public Node, private raft::Host {
   bool is_group_unused_;
   bool is_draining_ = false;
   UnacknowledgedChanges unacknowledged_changes_;
+  ObligationRecorder obligations_{context_.get_time()};
   CustomerTable table_ = make_table();
   ChargeTable charges_;
   specification::Table specification_;

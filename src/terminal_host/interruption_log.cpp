@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "customer/read_lease.hpp"
 #include "protocol/messages.pb.h"
 
 namespace skylease::terminal_host {
@@ -62,6 +63,11 @@ void InterruptionLog::add_tick(Epoch epoch) {
   const Epoch previous_epoch = std::exchange(last_tick_epoch_, epoch).value_or(epoch);
   if (epoch - previous_epoch >= min_stall_epochs)
     add_interruption(stalls_, {previous_epoch, epoch + 1, OutageCause::platform_down});
+}
+
+void InterruptionLog::add_lease_lapse(Epoch epoch) {
+  add_interruption(lease_lapses_,
+                   {epoch - customer::max_lease_overlap / epoch_duration - 1, epoch + 1});
 }
 
 void InterruptionLog::list_interruptions(AccessNodeId node, Epoch epoch, bool assumes_renewal,

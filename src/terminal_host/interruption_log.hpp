@@ -31,11 +31,15 @@ class InterruptionLog {
   void add_map(AccessNodeId node, const wire::GrantMap& map, Time now);
   /// Call in every epoch. A longer interval is a stall of the host.
   void add_tick(Epoch epoch);
+  /// Call in every epoch in which the host has no read lease.
+  void add_lease_lapse(Epoch epoch);
   /// Appends the interruptions of `node` that end after `epoch`. Unless `assumes_renewal`, the node
   /// has failed after its last map.
   void list_interruptions(AccessNodeId node, Epoch epoch, bool assumes_renewal,
                           std::vector<Interruption>& interruptions) const;
   const std::vector<Interruption>& get_stalls() const { return stalls_; }
+  /// Returns the times in which the host could lack committed changes, in order.
+  const std::vector<Interruption>& get_lease_lapses() const { return lease_lapses_; }
 
  private:
   struct NodeLog {
@@ -48,6 +52,7 @@ class InterruptionLog {
 
   boost::unordered_flat_map<AccessNodeId, NodeLog> nodes_;
   std::vector<Interruption> stalls_;
+  std::vector<Interruption> lease_lapses_;
   std::optional<Epoch> last_tick_epoch_;
 };
 

@@ -43,7 +43,7 @@ struct TerminalHost::Instance {
   NodeOptions options;                 ///< Without the disk.
   std::optional<World> initial_world;  ///< Only for a host with standbys.
   Time start_time;
-  terminal_host::UsageOutbox usage_outbox{start_time};
+  customer::UsageOutbox usage_outbox{start_time};
   terminal_host::CustomerCache cache;
   terminal_host::AssignmentTracker assignments;
   rpc::Endpoint endpoint;
@@ -308,7 +308,7 @@ void TerminalHost::handle_timer() {
     for (const auto& [user, sequence] : host.external_terminals.list_used_sequences())
       host.registry->send_request({.request = {.report = {.user = user}, .sequence = sequence}});
   }
-  host.meter.handle_timer();
+  host.meter.handle_timer(host.context.get_time() < host.registry->get_lease_end());
   if (host.relay) host.relay->handle_timer();
   host.external_terminals.free_deleted_terminals();
 }

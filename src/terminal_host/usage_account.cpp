@@ -1,6 +1,7 @@
 #include "terminal_host/usage_account.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <limits>
 #include <ranges>
 
@@ -16,6 +17,23 @@ constexpr Epoch never = std::numeric_limits<Epoch>::max();
 constexpr int values_per_outage = 3;
 /// Each report repeats the whole record, so one with this many outages is closed.
 constexpr int max_outages_per_record = 64;
+constexpr int max_checkpoint_values_per_record = 3 * 64;
+constexpr std::uint64_t min_checkpoint_interval_epochs = 8;
+/// Once an access node works again, a suspension can last this long although there is capacity.
+constexpr Epoch max_resumption_epochs = restore_deadline / epoch_duration;
+
+/// Returns the first epoch from `epoch` on that gets a checkpoint. Within one of `lapses`, their
+/// interval grows to at most an eighth of its age, so a long one has few.
+Epoch find_checkpoint(const std::vector<Interruption>& lapses, Epoch epoch) {
+  for (const Interruption& lapse : lapses) {
+    const Epoch age = std::max<Epoch>(epoch - lapse.start_epoch, 0);
+    const auto interval = static_cast<Epoch>(
+        std::bit_floor(std::max<std::uint64_t>(age / 8, min_checkpoint_interval_epochs)));
+    const Epoch checkpoint = lapse.start_epoch + (age + interval - 1) / interval * interval;
+    if (checkpoint < lapse.end_epoch) return checkpoint;
+  }
+  return never;
+}
 
 }  // namespace
 
@@ -197,6 +215,7 @@ void UsageAccount::set_minimums(const terminal::Terminal& terminal, Epoch epoch)
   // While a minimum changes from one direction to the other, any working grant counts as service.
   if (is_owed && rates.min_uplink_bps == 0)
     rates.min_downlink_bps = std::max(rates.min_downlink_bps, 1U);
+  set_input(generation, admission.sequence, epoch);
   set_input(min_downlink_bps, rates.min_downlink_bps, epoch);
   set_input(min_uplink_bps, rates.min_uplink_bps, epoch);
 }
@@ -211,10 +230,10 @@ GrantSpan UsageAccount::make_grant(const terminal::Link& link, Epoch start_epoch
 
 void UsageAccount::change_labels(TerminalLabels labels, Epoch epoch) {
   if (labels.fleet != labels_.back().fleet) {
-    labels_.emplace_back();
-    set_input(fleet_number, latest_inputs_[fleet_number] + 1, epoch);
+    labels_.push_back(std::move(labels));
+    return set_input(fleet_number, latest_inputs_[fleet_number] + 1, epoch);
   }
-  labels_.back() = std::move(labels);
+  labels_.back().name = std::move(labels.name);
 }
 
 void UsageAccount::observe_terminal(const TerminalReview& review) {
@@ -229,6 +248,7 @@ void UsageAccount::observe_terminal(const TerminalReview& review) {
   set_input(uplink_demand_bps, review.demand.uplink_bps, demand_epoch);
   const bool is_owed = has_minimum(latest_inputs_);
   set_input(is_suspended, is_owed && terminal.admission.suspended, epoch + 1);
+  set_input(has_working_node, is_owed && review.has_working_node, epoch + 1);
   const auto has_signal = [&](AccessNodeId node) {
     return review.radio.has_signal(user_, node, epoch);
   };
@@ -309,9 +329,12 @@ Epoch UsageAccount::apply_changes() {
   for (; change != changes_.end() && change->epoch <= settled_epoch_; ++change) {
     settled_inputs_[change->input] = change->value;
     if (change->input == fleet_number) labels_.erase(labels_.begin());
+    if (change->input == has_working_node)
+      shortage_epoch_ = change->value ? change->epoch + max_resumption_epochs : never;
   }
   changes_.erase(changes_.begin(), change);
-  return changes_.empty() ? never : changes_.front().epoch;
+  return std::min(changes_.empty() ? never : changes_.front().epoch,
+                  shortage_epoch_ > settled_epoch_ ? shortage_epoch_ : never);
 }
 
 std::optional<OutageCause> UsageAccount::update_outage(const Timeline& timeline, bool is_served) {
@@ -326,7 +349,11 @@ std::optional<OutageCause> UsageAccount::update_outage(const Timeline& timeline,
   }
   if (timeline.is_stalled(settled_epoch_)) return outage_cause_ = OutageCause::platform_down;
   if (!outage_cause_) outage_cause_ = timeline.find_loss_cause(settled_epoch_);
-  return settled_inputs_[is_suspended] ? OutageCause::suspended : outage_cause_;
+  // A terminal is also suspended if it finds no beam at all, which is no lack of capacity.
+  const bool lacks_capacity = outage_cause_ == OutageCause::grant_withdrawn ||
+                              outage_cause_ == OutageCause::first_grant ||
+                              settled_epoch_ >= shortage_epoch_;
+  return settled_inputs_[is_suspended] && lacks_capacity ? OutageCause::suspended : outage_cause_;
 }
 
 void UsageAccount::report_record(const Settlement& settlement) {
@@ -338,8 +365,10 @@ void UsageAccount::select_record(bool has_traffic, const Settlement& settlement)
   if (record_ &&
       (record_->has_minimum() != has_minimum || record_->fleet() != labels_.front().fleet ||
        record_->outages_size() >= values_per_outage * max_outages_per_record ||
+       record_->checkpoints_size() >= max_checkpoint_values_per_record ||
        settled_epoch_ >= settlement.calendar.get_next_day_epoch(record_->start_epoch()))) {
     record_->set_has_ended_minimum(record_->has_minimum() && !has_minimum);
+    if (record_->has_ended_minimum()) record_->set_end_generation(settled_inputs_[generation]);
     is_record_changed_ |= record_->has_ended_minimum();
     report_record(settlement);
     record_.reset();
@@ -349,10 +378,19 @@ void UsageAccount::select_record(bool has_traffic, const Settlement& settlement)
     record_->set_subject(to_index(user_));
     record_->set_start_epoch(settled_epoch_);
     record_->set_fleet(labels_.front().fleet);
+    record_->set_revision(labels_.front().revision);
+    record_->set_generation(settled_inputs_[generation]);
     record_->set_has_minimum(has_minimum);
     record_->set_had_minimum_before(had_minimum_);
   }
   had_minimum_ = has_minimum;
+}
+
+void UsageAccount::add_checkpoint() {
+  if (settled_epoch_ == record_->start_epoch()) return;
+  record_->add_checkpoints(settled_epoch_ - record_->start_epoch());
+  record_->add_checkpoints(record_->downlink_rate_sum_bps());
+  record_->add_checkpoints(record_->uplink_rate_sum_bps());
 }
 
 void UsageAccount::add_outage(Epoch end_epoch, OutageCause cause) {
@@ -372,9 +410,11 @@ void UsageAccount::add_outage(Epoch end_epoch, OutageCause cause) {
 void UsageAccount::settle_epochs(Epoch end_epoch, const std::vector<GrantSpan>& open_grants,
                                  const Settlement& settlement) {
   const Timeline timeline(*this, open_grants, settlement);
+  const std::vector<Interruption>& lapses = settlement.interruptions.get_lease_lapses();
   while (settled_epoch_ < end_epoch) {
     const Epoch next_epoch =
         std::min({end_epoch, apply_changes(), timeline.find_next_change(settled_epoch_),
+                  find_checkpoint(lapses, settled_epoch_ + 1),
                   settlement.calendar.get_next_day_epoch(settled_epoch_)});
     const std::uint64_t downlink_bps = timeline.get_downlink_rate_bps(settled_epoch_);
     const std::uint64_t uplink_bps =
@@ -391,6 +431,7 @@ void UsageAccount::settle_epochs(Epoch end_epoch, const std::vector<GrantSpan>& 
     const bool has_traffic = downlink_sum_bps + uplink_sum_bps > 0;
     select_record(has_traffic, settlement);
     if (had_minimum_ || has_traffic) {
+      if (find_checkpoint(lapses, settled_epoch_) == settled_epoch_) add_checkpoint();
       if (cause) add_outage(next_epoch, *cause);
       record_->set_name(labels_.front().name);
       record_->set_end_epoch(next_epoch);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <vector>
 
 #include "customer/calendar.hpp"
@@ -34,11 +35,14 @@ struct TerminalReview {
   const Network& network;
   terminal::Radio& radio;
   Epoch epoch = 0;
+  /// Only for a suspended terminal: an access node in its view runs, and reaches a gateway.
+  bool has_working_node = false;
 };
 
 struct TerminalLabels {
   std::string fleet;
   std::string name;
+  std::uint64_t revision = 0;  ///< Of the first row in which the host saw `fleet`.
 };
 
 /// What `UsageAccount::settle_epochs` reads and writes besides the account.
@@ -79,7 +83,9 @@ class UsageAccount {
     min_uplink_bps,
     downlink_demand_bps,
     uplink_demand_bps,
+    generation,
     is_suspended,
+    has_working_node,
     is_uncovered,
     fleet_number
   };
@@ -121,6 +127,8 @@ class UsageAccount {
   std::optional<customer::OutageCause> update_outage(const Timeline& timeline, bool is_served);
   /// Makes `record_` the one that `settled_epoch_` belongs to, or nothing if no record needs it.
   void select_record(bool has_traffic, const Settlement& settlement);
+  /// Adds a checkpoint to `record_` for `settled_epoch_`.
+  void add_checkpoint();
   void add_outage(Epoch end_epoch, customer::OutageCause cause);
   void report_record(const Settlement& settlement);
 
@@ -136,6 +144,8 @@ class UsageAccount {
   std::vector<UplinkSample> uplink_samples_;  ///< In order of their epochs.
   /// What began the present outage, or would begin one. Absent while the minimum is served.
   std::optional<customer::OutageCause> outage_cause_;
+  /// From then on, a suspension shows a lack of capacity, whatever began the outage.
+  Epoch shortage_epoch_ = std::numeric_limits<Epoch>::max();
   bool had_minimum_ = false;  ///< In the last settled epoch.
   bool is_record_changed_ = false;
   std::optional<wire::UsageRecord> record_;

@@ -32,8 +32,9 @@ UsageAccount& UsageMeter::open_account(const terminal::Terminal& terminal, Epoch
   if (!is_resumed) report_tenure();
   if (!accounts_.contains(terminal.user)) settlement_queue_.push_back(terminal.user);
   const wire::Customer row = rows_.find_row(terminal.user).value_or(wire::Customer());
-  return *(accounts_[terminal.user] = std::make_unique<UsageAccount>(
-               terminal, TerminalLabels{row.fleet(), row.name()}, epoch, is_resumed));
+  return *(
+      accounts_[terminal.user] = std::make_unique<UsageAccount>(
+          terminal, TerminalLabels{row.fleet(), row.name(), row.revision()}, epoch, is_resumed));
 }
 
 std::size_t UsageMeter::get_settlements_per_epoch() const {
@@ -45,9 +46,27 @@ void UsageMeter::report_tenure() {
   unreported_tenure_.reset();
 }
 
+void UsageMeter::report_uptime(Epoch epoch) {
+  wire::UsageRecord record;
+  record.set_kind(wire::UsageRecord::UPTIME);
+  record.set_subject(to_index(host_));
+  record.set_assignment(assignment_);
+  record.set_start_epoch(first_epoch_);
+  record.set_end_epoch(epoch);
+  outbox_.add_record(record);
+}
+
+bool UsageMeter::has_working_node(const terminal::Terminal& terminal, Epoch epoch) const {
+  return std::ranges::any_of(radio_.find_candidate_nodes(terminal.user), [&](AccessNodeId node) {
+    return !terminals_.has_node_failed(node, epoch) &&
+           radio_.has_signal(terminal.user, node, epoch);
+  });
+}
+
 void UsageMeter::start_tenure(Assignment assignment, Time downtime_start) {
   const Epoch first_epoch = get_epoch(context_.get_time()) + 1;
   assignment_ = assignment;
+  first_epoch_ = first_epoch;
   wire::UsageRecord& tenure = unreported_tenure_.emplace();
   tenure.set_kind(wire::UsageRecord::TENURE);
   tenure.set_subject(to_index(host_));
@@ -74,8 +93,9 @@ void UsageMeter::handle_review(const terminal::Terminal& terminal) {
     closing_queue_.emplace_back(epoch + min_settlement_interval_epochs, terminal.user);
   }
   if (!account) account = &open_account(terminal, epoch, /*is_resumed=*/false);
-  account->observe_terminal(
-      {terminal, terminals_.get_demand(terminal.user), network_, radio_, epoch});
+  account->observe_terminal({terminal, terminals_.get_demand(terminal.user), network_, radio_,
+                             epoch,
+                             terminal.admission.suspended && has_working_node(terminal, epoch)});
   const Epoch end_epoch = epoch - settlement_delay_epochs;
   if (account->count_pending_changes() >= max_pending_change_count &&
       account->get_settled_epoch() + min_settlement_interval_epochs <= end_epoch)
@@ -84,7 +104,8 @@ void UsageMeter::handle_review(const terminal::Terminal& terminal) {
 
 void UsageMeter::handle_row(const wire::Customer& row) {
   if (UsageAccount* const account = find_account(to_id<UserId>(row.user())))
-    account->change_labels({row.fleet(), row.name()}, get_epoch(context_.get_time()) + 1);
+    account->change_labels({row.fleet(), row.name(), row.revision()},
+                           get_epoch(context_.get_time()) + 1);
 }
 
 void UsageMeter::handle_grant(const terminal::Link& link, Epoch start_epoch, Epoch end_epoch) {
@@ -130,9 +151,11 @@ void UsageMeter::settle_and_close_account(UserId user, Epoch end_epoch, Epoch mi
   if (account->is_idle() && !is_in_service(terminals_.get_terminal(user))) accounts_[user].reset();
 }
 
-void UsageMeter::handle_timer() {
+void UsageMeter::handle_timer(bool has_read_lease) {
   const Epoch epoch = get_epoch(context_.get_time());
   interruptions_.add_tick(epoch);
+  if (!has_read_lease) interruptions_.add_lease_lapse(epoch);
+  if (!accounts_.empty()) report_uptime(epoch);
   const Epoch end_epoch = epoch - settlement_delay_epochs;
   for (; !closing_queue_.empty() && closing_queue_.front().first <= end_epoch;
        closing_queue_.pop_front())

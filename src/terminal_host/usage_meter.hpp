@@ -4,9 +4,9 @@
 #include <memory>
 
 #include "customer/customer_rows.hpp"
+#include "customer/usage_outbox.hpp"
 #include "terminal/terminal_group.hpp"
 #include "terminal_host/usage_account.hpp"
-#include "terminal_host/usage_outbox.hpp"
 
 namespace skylease::terminal_host {
 
@@ -15,8 +15,8 @@ namespace skylease::terminal_host {
 class UsageMeter : public terminal::GrantObserver {
  public:
   UsageMeter(const Network& network, TerminalHostId host, const customer::CustomerRows& rows,
-             const terminal::TerminalGroup& terminals, terminal::Radio& radio, UsageOutbox& outbox,
-             NodeContext& context)
+             const terminal::TerminalGroup& terminals, terminal::Radio& radio,
+             customer::UsageOutbox& outbox, NodeContext& context)
       : network_(network),
         host_(host),
         rows_(rows),
@@ -32,7 +32,7 @@ class UsageMeter : public terminal::GrantObserver {
   void handle_review(const terminal::Terminal& terminal);
   void handle_row(const wire::Customer& row);
   /// Call once per epoch.
-  void handle_timer();
+  void handle_timer(bool has_read_lease);
 
   void handle_grant(const terminal::Link& link, Epoch start_epoch, Epoch end_epoch) override;
   void handle_map(AccessNodeId node, const wire::GrantMap& map) override;
@@ -45,15 +45,18 @@ class UsageMeter : public terminal::GrantObserver {
   /// Settles if at least `min_epoch_count` epochs are due, and closes the account if it is idle.
   void settle_and_close_account(UserId user, Epoch end_epoch, Epoch min_epoch_count);
   void report_tenure();
+  void report_uptime(Epoch epoch);
+  bool has_working_node(const terminal::Terminal& terminal, Epoch epoch) const;
 
   const Network& network_;
   TerminalHostId host_;
   const customer::CustomerRows& rows_;
   const terminal::TerminalGroup& terminals_;
   terminal::Radio& radio_;
-  UsageOutbox& outbox_;
+  customer::UsageOutbox& outbox_;
   NodeContext& context_;
   Assignment assignment_ = 0;
+  Epoch first_epoch_ = 0;  ///< Of the tenure.
   /// A host that never had a customer reports nothing.
   std::optional<wire::UsageRecord> unreported_tenure_;
   InterruptionLog interruptions_;

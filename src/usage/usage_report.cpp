@@ -1,7 +1,8 @@
 #include "usage/usage_report.hpp"
 
 #include <algorithm>
-#include <limits>
+#include <cmath>
+#include <functional>
 #include <numeric>
 
 namespace skylease::usage {
@@ -10,20 +11,19 @@ namespace {
 using customer::OutageCause;
 using wire::UsageRecord;
 
-constexpr Epoch never = std::numeric_limits<Epoch>::max();
 constexpr std::uint64_t rate_sum_bps_per_byte = 8 * (1s / epoch_duration);
-/// Of a launcher's last stored time. That of an older directory can be earlier by any amount.
-constexpr Epoch max_stop_time_error_epochs = 2s / epoch_duration;
 
 /// In ascending order of precedence. An isolated host would blame the access nodes.
-enum class Evidence : std::uint8_t { none, outage, host_downtime, service };
+enum class Evidence : std::uint8_t { none, outage, host_downtime, service, release };
 
-/// What one source says about some epochs in which a minimum was owed.
+/// What one source says about some epochs.
 struct Claim {
   EpochRange epochs;
   Evidence evidence = Evidence::none;
   OutageCause cause = OutageCause::platform_down;
-  const UsageRecord* record = nullptr;  ///< For the fleet and the name.
+  const UsageRecord* record = nullptr;  ///< If the source is a SERVICE.
+
+  auto get_precedence() const { return std::pair(evidence, record ? record->assignment() : 0); }
 };
 
 class ClaimList {
@@ -31,14 +31,12 @@ class ClaimList {
   explicit ClaimList(EpochRange bounds) : bounds_(bounds) {}
 
   void add_claim(Claim claim) {
-    claim.epochs = {std::max(claim.epochs.start, bounds_.start),
-                    std::min(claim.epochs.end, bounds_.end)};
-    if (claim.epochs.start < claim.epochs.end) claims_.push_back(claim);
+    claim.epochs = claim.epochs.clip_to(bounds_);
+    if (!claim.epochs.is_empty()) claims_.push_back(claim);
   }
 
   /// Outages count only before `end_of_duty`.
-  void add_record(const UsageRecord& record, Epoch end_of_duty, const HostTimeline& host) {
-    add_downtimes({record.start_epoch(), std::min(record.end_epoch(), end_of_duty)}, record, host);
+  void add_record(const UsageRecord& record, Epoch end_of_duty) {
     Epoch epoch = record.start_epoch();
     for (int index = 0; index + 2 < record.outages_size(); index += 3) {
       const Epoch start = record.start_epoch() + record.outages(index);
@@ -54,13 +52,6 @@ class ClaimList {
     add_claim({{epoch, record.end_epoch()}, Evidence::service, {}, &record});
   }
 
-  /// Adds time without a record, which follows `record` and in which the minimum was owed.
-  void add_gap(EpochRange gap, const UsageRecord& record, const HostTimeline& host) {
-    if (gap.start >= gap.end) return;
-    add_claim({gap, Evidence::none, {}, &record});
-    add_downtimes(gap, record, host);
-  }
-
   /// Calls `visit(epochs, claim)` in order of time, with the claim that has precedence.
   template <typename Visitor>
   void resolve_claims(const Visitor& visit) {
@@ -72,7 +63,7 @@ class ClaimList {
     for (auto next = claims_.begin(); next != claims_.end() || !active.empty();) {
       if (active.empty()) epoch = next->epochs.start;
       for (; next != claims_.end() && next->epochs.start == epoch; ++next) active.push_back(&*next);
-      const Claim& best = *std::ranges::max(active, {}, &Claim::evidence);
+      const Claim& best = *std::ranges::max(active, {}, &Claim::get_precedence);
       const Epoch end = std::min(best.epochs.end, next == claims_.end() ? never : get_start(*next));
       visit(EpochRange{epoch, end}, best);
       epoch = end;
@@ -81,56 +72,199 @@ class ClaimList {
   }
 
  private:
-  void add_downtimes(EpochRange epochs, const UsageRecord& record, const HostTimeline& host) {
-    for (const auto [downtime, refutation_epoch] : host.get_downtimes()) {
-      if (record.end_epoch() > refutation_epoch) continue;
-      add_claim({{std::max(downtime.start, epochs.start), std::min(downtime.end, epochs.end)},
-                 Evidence::host_downtime,
-                 OutageCause::platform_down,
-                 &record});
-    }
-  }
-
   EpochRange bounds_;
   std::vector<Claim> claims_;
 };
 
-ClaimList list_claims(const Records& records, const HostTimeline& host,
-                      const UsageSelection& selection) {
+ClaimList list_time_claims(const TerminalRecords& records, const UsageSelection& selection) {
   ClaimList claims(selection.get_epochs());
-  const UsageRecord* previous = nullptr;  // Of those that had the duty.
-  const auto add_gap_before = [&](Epoch epoch, bool had_minimum) {
-    if (!previous || !previous->has_minimum()) return;
-    const Epoch end_of_duty = host.find_supersession(previous->assignment());
-    if (previous->has_ended_minimum() && previous->end_epoch() < end_of_duty) return;
-    const Epoch start = std::min(previous->end_epoch(), end_of_duty);
-    if (had_minimum) return claims.add_gap({start, epoch}, *previous, host);
-    // A minimum that the next tenure does not mention was released at an unknown time before it,
-    // possibly before the downtime. A recent tenure can still mention it.
-    if (!host.is_next_tenure_unreported(previous->start_epoch(), selection.current_epoch))
-      epoch = std::min(epoch, host.find_next_tenure(previous->start_epoch()));
-    claims.add_claim({{start, epoch}, Evidence::none, {}, previous});
-  };
-  for (const UsageRecord& record : records) {
-    const Epoch end_of_duty = host.find_supersession(record.assignment());
-    if (record.start_epoch() < end_of_duty) {
-      add_gap_before(record.start_epoch(), record.had_minimum_before());
-      previous = &record;
-    }
-    if (record.has_minimum()) claims.add_record(record, end_of_duty, host);
+  std::vector<Downtime> downtimes;
+  for (const Downtime& downtime : records.host.get_downtimes()) {
+    if (!downtime.epochs.clip_to(selection.get_epochs()).is_empty() &&
+        std::ranges::none_of(records.services, std::bind_front(&Downtime::is_refuted_by, downtime)))
+      downtimes.push_back(downtime);
   }
-  add_gap_before(selection.current_epoch, /*had_minimum=*/false);
+  for (const auto& [epochs, obligation] : list_obligations(records, selection.current_epoch)) {
+    if (obligation == Obligation::none) continue;
+    if (obligation == Obligation::released) {
+      claims.add_claim({epochs, Evidence::release});
+      continue;
+    }
+    claims.add_claim({{epochs.start, std::min(epochs.end, selection.current_epoch)}});
+    if (obligation == Obligation::uncertain) continue;
+    for (const Downtime& downtime : downtimes)
+      claims.add_claim({downtime.clip_to_minimum(epochs), Evidence::host_downtime});
+  }
+  for (const UsageRecord& record : records.services) {
+    if (record.has_minimum())
+      claims.add_record(record, records.host.find_supersession(record.assignment()));
+  }
   return claims;
 }
 
-void add_outage(EpochRange epochs, OutageCause cause, std::vector<Outage>& outages) {
-  if (!outages.empty() && outages.back().epochs.end == epochs.start &&
-      outages.back().cause == cause) {
-    outages.back().epochs.end = epochs.end;
-  } else {
-    outages.push_back({epochs, cause});
-  }
+/// Returns the epochs whose bytes count, each with its record, in order of time.
+std::vector<Period<const UsageRecord*>> list_byte_sources(const Records& services,
+                                                          EpochRange bounds) {
+  ClaimList claims(bounds);
+  for (const UsageRecord& record : services) claims.add_record(record, never);
+  std::vector<Period<const UsageRecord*>> sources;
+  claims.resolve_claims([&](EpochRange epochs, const Claim& claim) {
+    if (!sources.empty() && sources.back().value == claim.record) {
+      sources.back().epochs.end = epochs.end;
+    } else {
+      sources.push_back({epochs, claim.record});
+    }
+  });
+  return sources;
 }
+
+Epoch count_served_epochs(const UsageRecord& record, EpochRange epochs) {
+  Epoch count = epochs.end - epochs.start;
+  for (int index = 0; index + 2 < record.outages_size(); index += 3) {
+    const Epoch start = record.start_epoch() + record.outages(index);
+    const EpochRange lost = epochs.clip_to({start, start + record.outages(index + 1)});
+    if (!lost.is_empty()) count -= lost.end - lost.start;
+  }
+  return count;
+}
+
+/// Returns the downlink and uplink bytes of `record` before `epoch`. Between two checkpoints, each
+/// served epoch has the same share.
+std::array<std::uint64_t, 2> count_bytes_before(const UsageRecord& record, Epoch epoch) {
+  EpochRange epochs{record.start_epoch(), record.end_epoch()};
+  std::array<std::uint64_t, 2> first_sums{};
+  std::array last_sums{record.downlink_rate_sum_bps(), record.uplink_rate_sum_bps()};
+  for (int index = 0; index + 2 < record.checkpoints_size() && epoch < epochs.end; index += 3) {
+    const Epoch checkpoint = record.start_epoch() + static_cast<Epoch>(record.checkpoints(index));
+    const std::array sums{record.checkpoints(index + 1), record.checkpoints(index + 2)};
+    if (checkpoint > epoch) {
+      epochs.end = checkpoint;
+      last_sums = sums;
+      break;
+    }
+    epochs.start = checkpoint;
+    first_sums = sums;
+  }
+  double share = epoch >= epochs.end;
+  if (epochs.start < epoch && epoch < epochs.end) {
+    const Epoch served_count = count_served_epochs(record, epochs);
+    share = served_count > 0
+                ? static_cast<double>(count_served_epochs(record, {epochs.start, epoch})) /
+                      static_cast<double>(served_count)
+                : static_cast<double>(epoch - epochs.start) /
+                      static_cast<double>(epochs.end - epochs.start);
+  }
+  const auto interpolate = [&](std::size_t direction) {
+    const auto increase = static_cast<double>(last_sums[direction] - first_sums[direction]);
+    return (first_sums[direction] + std::llround(share * increase)) / rate_sum_bps_per_byte;
+  };
+  return {interpolate(0), interpolate(1)};
+}
+
+/// Adds time and bytes to the days of the selected memberships.
+class UsageBuilder {
+ public:
+  UsageBuilder(UserId user, const TerminalRecords& records, const UsageSelection& selection)
+      : selection_(selection),
+        usage_{.user = user, .days = std::vector<UsageTotals>(selection.count_days())} {
+    for (const auto& [all_epochs, record] : list_fleet_periods(records)) {
+      const EpochRange epochs = all_epochs.clip_to(selection.get_epochs());
+      if (!is_selected(*record)) continue;
+      if (!std::exchange(usage_.has_records, true) || all_epochs.start < selection.get_epochs().end)
+        usage_.fleet = record->fleet();
+      if (epochs.is_empty()) continue;
+      membership_epochs_.push_back(epochs);
+      const std::size_t first_index = get_day_index(epochs.start);
+      usage_.memberships.push_back(
+          {record->fleet(), first_index,
+           std::vector<UsageTotals>(get_day_index(epochs.end - 1) + 1 - first_index)});
+    }
+    choose_name(records);
+  }
+
+  void add_time(EpochRange all_epochs, const Claim& claim) {
+    if (claim.evidence == Evidence::release) return;
+    const bool is_lost = claim.evidence != Evidence::service && claim.evidence != Evidence::none;
+    visit_days(all_epochs, [&](EpochRange epochs, std::size_t membership_index, UsageTotals& day) {
+      if (is_lost) add_outage({epochs, claim.cause, membership_index});
+      Epoch& counter = is_lost ? day.lost_epochs[to_index(claim.cause)]
+                       : claim.evidence == Evidence::service ? day.served_epochs
+                                                             : day.unknown_epochs;
+      counter += epochs.end - epochs.start;
+    });
+  }
+
+  void add_bytes(EpochRange all_epochs, const UsageRecord& record) {
+    visit_days(all_epochs, [&](EpochRange epochs, std::size_t, UsageTotals& day) {
+      const auto first_counts = count_bytes_before(record, epochs.start);
+      const auto last_counts = count_bytes_before(record, epochs.end);
+      day.downlink_bytes += last_counts[0] - first_counts[0];
+      day.uplink_bytes += last_counts[1] - first_counts[1];
+    });
+  }
+
+  TerminalUsage finish_usage() && {
+    for (const Membership& membership : usage_.memberships) {
+      for (std::size_t index = membership.first_day_index; const UsageTotals& day : membership.days)
+        usage_.days[index++].add_totals(day);
+    }
+    return std::move(usage_);
+  }
+
+ private:
+  bool is_selected(const UsageRecord& record) const {
+    return selection_.fleet.empty() || record.fleet() == selection_.fleet;
+  }
+
+  std::size_t get_day_index(Epoch epoch) const {
+    return (selection_.calendar.get_day(epoch) - selection_.first_day).count();
+  }
+
+  /// Takes the latest selected record that began by the last day, or else the first one.
+  void choose_name(const TerminalRecords& records) {
+    const Epoch end_epoch = selection_.get_epochs().end;
+    std::optional<std::pair<bool, Epoch>> best_rank;
+    for (const Records* const list : {&records.changes, &records.services}) {
+      for (const UsageRecord& record : *list) {
+        const bool has_begun = record.start_epoch() < end_epoch;
+        const std::pair rank(has_begun, has_begun ? record.end_epoch() : -record.start_epoch());
+        if (!is_selected(record) || (best_rank && rank < *best_rank)) continue;
+        best_rank = rank;
+        usage_.name = record.name();
+      }
+    }
+  }
+
+  /// Calls `visit(epochs, membership_index, totals)` for each selected day and membership.
+  void visit_days(EpochRange all_epochs, const auto& visit) {
+    for (auto next =
+             std::ranges::upper_bound(membership_epochs_, all_epochs.start, {}, &EpochRange::end);
+         next != membership_epochs_.end() && next->start < all_epochs.end; ++next) {
+      const std::size_t index = next - membership_epochs_.begin();
+      Membership& membership = usage_.memberships[index];
+      for (EpochRange rest = all_epochs.clip_to(*next); !rest.is_empty();) {
+        const Epoch end = std::min(rest.end, selection_.calendar.get_next_day_epoch(rest.start));
+        visit(EpochRange{rest.start, end}, index,
+              membership.days[get_day_index(rest.start) - membership.first_day_index]);
+        rest.start = end;
+      }
+    }
+  }
+
+  void add_outage(const Outage& outage) {
+    if (Outage* const last = usage_.outages.empty() ? nullptr : &usage_.outages.back();
+        last && last->epochs.end == outage.epochs.start && last->cause == outage.cause &&
+        last->membership_index == outage.membership_index) {
+      last->epochs.end = outage.epochs.end;
+    } else {
+      usage_.outages.push_back(outage);
+    }
+  }
+
+  const UsageSelection& selection_;
+  TerminalUsage usage_;
+  std::vector<EpochRange> membership_epochs_;  ///< One for each of `usage_.memberships`.
+};
 
 }  // namespace
 
@@ -152,92 +286,29 @@ std::optional<double> UsageTotals::get_availability() const {
   return static_cast<double>(served_epochs) / static_cast<double>(known_epochs);
 }
 
-UsageTotals TerminalUsage::sum_days() const {
+UsageTotals sum_totals(const std::vector<UsageTotals>& days) {
   UsageTotals totals;
   for (const UsageTotals& day : days) totals.add_totals(day);
   return totals;
 }
 
-HostTimeline::HostTimeline(Records records) {
-  std::ranges::sort(records, {}, [](const UsageRecord& record) {
-    return std::pair(record.end_epoch(), record.assignment());
-  });
-  tenures_.push_back({std::numeric_limits<Epoch>::min(), 0});
-  for (const UsageRecord& record : records) {
-    if (record.kind() != UsageRecord::TENURE || record.assignment() < tenures_.back().assignment)
-      continue;
-    tenures_.push_back({record.end_epoch(), record.assignment(), record.reported_epoch()});
-    downtimes_.push_back({{record.start_epoch(), record.end_epoch()}, never});
-  }
-  for (const UsageRecord& record : records) {
-    if (record.kind() != UsageRecord::DOWNTIME) continue;
-    for (auto tenure = std::prev(
-             std::ranges::upper_bound(tenures_, record.start_epoch(), {}, &Tenure::first_epoch));
-         tenure != tenures_.end() && tenure->first_epoch < record.end_epoch(); ++tenure) {
-      if (get_assigned_index(tenure->assignment) != record.assignment()) continue;
-      downtimes_.push_back({{std::max(record.start_epoch(), tenure->first_epoch),
-                             std::min(record.end_epoch(), find_next_tenure(tenure->first_epoch))},
-                            record.start_epoch() + max_stop_time_error_epochs});
-    }
-  }
-}
-
-Epoch HostTimeline::find_supersession(Assignment assignment) const {
-  const auto next = std::ranges::upper_bound(tenures_, assignment, {}, &Tenure::assignment);
-  return next == tenures_.end() ? never : next->first_epoch;
-}
-
-Epoch HostTimeline::find_next_tenure(Epoch epoch) const {
-  const auto next = std::ranges::upper_bound(tenures_, epoch, {}, &Tenure::first_epoch);
-  return next == tenures_.end() ? never : next->first_epoch;
-}
-
-bool HostTimeline::is_next_tenure_unreported(Epoch epoch, Epoch current_epoch) const {
-  const auto next = std::ranges::upper_bound(tenures_, epoch, {}, &Tenure::first_epoch);
-  return next != tenures_.end() && current_epoch < next->reported_epoch;
-}
-
-TerminalUsage summarize_usage(UserId user, const Records& records, const HostTimeline& host,
+TerminalUsage summarize_usage(UserId user, const TerminalRecords& records,
                               const UsageSelection& selection) {
-  TerminalUsage usage{.user = user, .days = std::vector<UsageTotals>(selection.count_days())};
-  const auto is_selected = [&](const UsageRecord& record) {
-    return selection.fleet.empty() || record.fleet() == selection.fleet;
-  };
-  const auto get_day = [&](Epoch epoch) -> UsageTotals& {
-    return usage.days[(selection.calendar.get_day(epoch) - selection.first_day).count()];
-  };
-  const EpochRange bounds = selection.get_epochs();
-  for (const UsageRecord& record : records) {
-    if (!is_selected(record)) continue;
-    if (std::exchange(usage.has_records, true) && record.start_epoch() >= bounds.end) continue;
-    usage.name = record.name();
-    usage.fleet = record.fleet();
-    if (record.start_epoch() < bounds.start || record.start_epoch() >= bounds.end) continue;
-    // No two instances have units for one user in one epoch, so their bytes add up.
-    UsageTotals& day = get_day(record.start_epoch());
-    day.downlink_bytes += record.downlink_rate_sum_bps() / rate_sum_bps_per_byte;
-    day.uplink_bytes += record.uplink_rate_sum_bps() / rate_sum_bps_per_byte;
-  }
-  list_claims(records, host, selection).resolve_claims([&](EpochRange epochs, const Claim& claim) {
-    if (!is_selected(*claim.record)) return;
-    const bool is_lost = claim.evidence != Evidence::service && claim.evidence != Evidence::none;
-    if (is_lost) add_outage(epochs, claim.cause, usage.outages);
-    while (epochs.start < epochs.end) {
-      UsageTotals& day = get_day(epochs.start);
-      Epoch& counter = is_lost ? day.lost_epochs[to_index(claim.cause)]
-                       : claim.evidence == Evidence::service ? day.served_epochs
-                                                             : day.unknown_epochs;
-      const Epoch end = std::min(epochs.end, selection.calendar.get_next_day_epoch(epochs.start));
-      counter += end - std::exchange(epochs.start, end);
-    }
-  });
-  return usage;
+  UsageBuilder builder(user, records, selection);
+  list_time_claims(records, selection)
+      .resolve_claims(std::bind_front(&UsageBuilder::add_time, &builder));
+  for (const auto& [epochs, record] : list_byte_sources(records.services, selection.get_epochs()))
+    builder.add_bytes(epochs, *record);
+  return std::move(builder).finish_usage();
 }
 
 TerminalUsage UsageReader::read_terminal(UserId user, TerminalHostId host) {
-  if (!hosts_.contains(host)) hosts_.emplace(host, store_.read_host_records(host));
+  if (!hosts_.contains(host)) hosts_.try_emplace(host, store_.read_host_records(host), recoveries_);
   const auto [start, end] = selection_.get_epochs();
-  return summarize_usage(user, store_.read_service(user, start, end), hosts_.at(host), selection_);
+  return summarize_usage(user,
+                         {store_.read_service(user, start, end),
+                          store_.read_changes(user, start, end), recoveries_, hosts_.at(host)},
+                         selection_);
 }
 
 }  // namespace skylease::usage

@@ -1,21 +1,14 @@
-// Derives what a terminal got from the records of all instances that served it.
+// Lays the records of all instances that served a terminal over what it was owed.
 #pragma once
 
 #include <array>
 #include <optional>
 
-#include "core/host_instances.hpp"
 #include "customer/calendar.hpp"
 #include "customer/outage_causes.hpp"
-#include "usage/usage_store.hpp"
+#include "usage/obligations.hpp"
 
 namespace skylease::usage {
-
-/// The epochs [start, end).
-struct EpochRange {
-  Epoch start = 0;
-  Epoch end = 0;
-};
 
 /// Each epoch in which a minimum is owed is served, lost or unknown.
 struct UsageTotals {
@@ -35,7 +28,17 @@ struct UsageTotals {
 struct Outage {
   EpochRange epochs;
   customer::OutageCause cause{};
+  std::size_t membership_index = 0;
 };
+
+/// The part of a terminal's usage between two changes of its fleet.
+struct Membership {
+  std::string fleet;
+  std::size_t first_day_index = 0;  ///< Of `days.front()`, in the selection.
+  std::vector<UsageTotals> days;
+};
+
+UsageTotals sum_totals(const std::vector<UsageTotals>& days);
 
 struct TerminalUsage {
   UserId user{};
@@ -43,9 +46,10 @@ struct TerminalUsage {
   std::string name;          ///< By the last selected record.
   std::string fleet;         ///< Likewise.
   std::vector<UsageTotals> days;
-  std::vector<Outage> outages;  ///< In order of time.
+  std::vector<Membership> memberships;  ///< The selected ones, in order of time.
+  std::vector<Outage> outages;          ///< In order of time.
 
-  UsageTotals sum_days() const;
+  UsageTotals sum_days() const { return sum_totals(days); }
 };
 
 struct UsageSelection {
@@ -62,40 +66,9 @@ struct UsageSelection {
   }
 };
 
-struct Downtime {
-  EpochRange epochs;
-  /// A service record that ends after this epoch shows that the instance was still running.
-  Epoch refutation_epoch = 0;
-};
-
-/// Which assignment of a terminal host had the duty when, and when the host did not serve.
-class HostTimeline {
- public:
-  /// `records` is a result of `UsageStore::read_host_records`.
-  explicit HostTimeline(Records records);
-
-  /// Returns the first epoch of a higher assignment.
-  Epoch find_supersession(Assignment assignment) const;
-  /// Returns the first epoch of a tenure that began after `epoch`.
-  Epoch find_next_tenure(Epoch epoch) const;
-  /// Returns whether that tenure can have minimums without a record yet in `current_epoch`.
-  bool is_next_tenure_unreported(Epoch epoch, Epoch current_epoch) const;
-  const std::vector<Downtime>& get_downtimes() const { return downtimes_; }
-
- private:
-  struct Tenure {
-    Epoch first_epoch = 0;
-    Assignment assignment = 0;
-    Epoch reported_epoch = 0;
-  };
-
-  std::vector<Tenure> tenures_;  ///< Ascending in both members.
-  std::vector<Downtime> downtimes_;
-};
-
-/// `records` is a result of `UsageStore::read_service` for the epochs of `selection`. An epoch is
-/// served if any instance served it. Otherwise only the highest started assignment counts.
-TerminalUsage summarize_usage(UserId user, const Records& records, const HostTimeline& host,
+/// `records` are those of the epochs of `selection`. An epoch is served if any instance served it.
+/// Otherwise only the highest started assignment counts. Its bytes are those of one instance.
+TerminalUsage summarize_usage(UserId user, const TerminalRecords& records,
                               const UsageSelection& selection);
 
 /// Reads the usage of terminals from one store.
@@ -109,6 +82,7 @@ class UsageReader {
  private:
   UsageStore& store_;
   UsageSelection selection_;
+  Records recoveries_ = store_.read_recoveries();
   std::map<TerminalHostId, HostTimeline> hosts_;
 };
 

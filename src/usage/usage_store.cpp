@@ -7,10 +7,14 @@ namespace skylease::usage {
 namespace {
 
 namespace fs = std::filesystem;
+using wire::UsageRecord;
+using Kind = UsageRecord::Kind;
 
 constexpr int format_version = 1;
 /// A launcher parses a message of an exchange on its main thread, in about a millisecond.
 constexpr std::size_t max_exchange_bytes = 128 << 10;
+constexpr Epoch expiry_pass_interval_epochs = std::chrono::days(1) / epoch_duration;
+constexpr Epoch min_epoch = std::numeric_limits<Epoch>::min();
 
 // Rows are in order of insertion, so the records that still grow share pages.
 constexpr const char* schema = R"(
@@ -49,6 +53,10 @@ void append_records(Cursor cursor, Records& records) {
 
 fs::path get_store_path(const fs::path& directory) { return directory / "usage/records.sqlite"; }
 
+bool has_all_changes(const wire::UsageExchange& message) {
+  return message.ByteSizeLong() < max_exchange_bytes;
+}
+
 UsageStore::UsageStore(const fs::path& path) : database_(create_private_file(path)) {
   std::int64_t version = 0;
   if (Cursor cursor = database_.start_query("PRAGMA user_version"); cursor.read_row())
@@ -64,14 +72,26 @@ UsageStore::UsageStore(const fs::path& path) : database_(create_private_file(pat
   });
 }
 
+// Every store must prefer the same copy of a record, or each could omit it from another origin.
 void UsageStore::store_record(std::uint64_t origin, const wire::UsageRecord& record) {
   database_.run_statement(
       "INSERT INTO records VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET "
       "end_epoch = excluded.end_epoch, origin = excluded.origin, sequence = excluded.sequence, "
-      "body = excluded.body WHERE (excluded.end_epoch, excluded.sequence) > (end_epoch, sequence)",
+      "body = excluded.body WHERE (excluded.end_epoch, excluded.sequence, excluded.origin) > "
+      "(end_epoch, sequence, origin)",
       std::int64_t{record.kind()}, record.subject(), record.start_epoch(),
       to_signed(record.assignment()), record.end_epoch(), record.fleet(), to_signed(origin),
       to_signed(record.sequence()), Blob{record.SerializeAsString()});
+}
+
+bool UsageStore::contains_key(const wire::UsageRecord& record) {
+  return database_
+      .start_query(
+          "SELECT 1 FROM records WHERE kind = ? AND subject = ? AND start_epoch = ? AND "
+          "assignment = ?",
+          std::int64_t{record.kind()}, record.subject(), record.start_epoch(),
+          to_signed(record.assignment()))
+      .read_row();
 }
 
 std::uint64_t UsageStore::get_version(std::uint64_t origin) {
@@ -89,6 +109,8 @@ void UsageStore::add_records(std::uint64_t origin, Records records) {
   database_.run_transaction(true, [&] {
     std::uint64_t sequence = get_version(origin);
     for (wire::UsageRecord& record : records) {
+      // Each replica of the registry reports it, and again when it replays its log.
+      if (record.kind() == UsageRecord::CHANGE && contains_key(record)) continue;
       sequence = std::max(sequence + 1, record.sequence());
       record.set_sequence(sequence);
       store_record(origin, record);
@@ -143,43 +165,101 @@ wire::UsageExchange UsageStore::answer_exchange(const wire::UsageExchange& messa
   return answer;
 }
 
+/// The last record of a kind and subject before `epoch` can determine the state in `epoch`.
+bool UsageStore::has_later_effect(const wire::UsageRecord& record, Epoch epoch) {
+  const auto has_record = [&](Kind kind, Epoch after_epoch) {
+    return database_
+        .start_query(
+            "SELECT 1 FROM records WHERE kind = ? AND subject = ? AND start_epoch > ? AND "
+            "start_epoch <= ?",
+            std::int64_t{kind}, record.subject(), after_epoch, epoch)
+        .read_row();
+  };
+  if (record.kind() == UsageRecord::DOWNTIME || has_record(record.kind(), record.start_epoch()))
+    return false;
+  if (record.kind() == UsageRecord::SERVICE) {
+    return record.has_minimum() && !record.has_ended_minimum() &&
+           !has_record(UsageRecord::CHANGE, min_epoch);
+  }
+  // A release overrules the remaining records of a host that had missed it.
+  return record.kind() != UsageRecord::CHANGE || record.has_minimum() ||
+         has_record(UsageRecord::SERVICE, min_epoch);
+}
+
 void UsageStore::delete_expired_records(Epoch epoch) {
-  database_.run_statement(
-      "DELETE FROM records WHERE rowid IN "
-      "(SELECT rowid FROM records WHERE start_epoch < ?1 AND end_epoch < ?1 LIMIT 2000)",
-      epoch);
+  // Each terminal keeps a record, so starting at the oldest in every call would read them all.
+  if (!expiry_pass_epoch_ || std::abs(epoch - *expiry_pass_epoch_) >= expiry_pass_interval_epochs) {
+    expiry_pass_epoch_ = epoch;
+    expiry_cursor_ = {min_epoch, 0};
+  }
+  std::vector<std::pair<std::int64_t, UsageRecord>> rows;
+  for (Cursor cursor = database_.start_query(
+           "SELECT body, rowid FROM records WHERE (start_epoch, rowid) > (?, ?) AND "
+           "start_epoch < ? ORDER BY start_epoch, rowid LIMIT 2000",
+           expiry_cursor_.first, expiry_cursor_.second, epoch);
+       cursor.read_row();)
+    parse_record(cursor, rows.emplace_back(cursor.get_integer(1), UsageRecord()).second);
+  if (rows.empty()) return;
+  database_.run_transaction(true, [&] {
+    for (const auto& [row_id, record] : rows) {
+      if (record.end_epoch() >= epoch || has_later_effect(record, epoch)) continue;
+      database_.run_statement("DELETE FROM records WHERE rowid = ? AND end_epoch < ?", row_id,
+                              epoch);
+    }
+  });
+  expiry_cursor_ = {rows.back().second.start_epoch(), rows.back().first};
 }
 
 void UsageStore::write_copy(const fs::path& path) {
   database_.run_statement("VACUUM INTO ?", fs::absolute(path).native());
 }
 
-Records UsageStore::read_service(UserId user, Epoch start_epoch, Epoch end_epoch) {
+Records UsageStore::read_user_records(Kind kind, UserId user, Epoch start_epoch, Epoch end_epoch) {
   // The nearest record can be that of a superseded instance, so each side gets one per instance.
   Records records;
-  append_records(database_.start_query("SELECT body FROM records WHERE kind = 0 AND subject = ? "
-                                       "AND start_epoch < ? ORDER BY start_epoch DESC LIMIT 3",
-                                       to_index(user), start_epoch),
+  append_records(database_.start_query(
+                     "SELECT body FROM records WHERE kind = ? AND subject = ? AND start_epoch < ? "
+                     "ORDER BY start_epoch DESC, assignment DESC LIMIT 3",
+                     std::int64_t{kind}, to_index(user), start_epoch),
                  records);
   std::ranges::reverse(records);
-  append_records(database_.start_query("SELECT body FROM records WHERE kind = 0 AND subject = ? "
+  append_records(database_.start_query("SELECT body FROM records WHERE kind = ? AND subject = ? "
                                        "AND start_epoch >= ? AND start_epoch < ? "
                                        "ORDER BY start_epoch",
-                                       to_index(user), start_epoch, end_epoch),
+                                       std::int64_t{kind}, to_index(user), start_epoch, end_epoch),
                  records);
-  append_records(database_.start_query("SELECT body FROM records WHERE kind = 0 AND subject = ? "
+  append_records(database_.start_query("SELECT body FROM records WHERE kind = ? AND subject = ? "
                                        "AND start_epoch >= ? ORDER BY start_epoch LIMIT 3",
-                                       to_index(user), end_epoch),
+                                       std::int64_t{kind}, to_index(user), end_epoch),
                  records);
+  return records;
+}
+
+Records UsageStore::read_service(UserId user, Epoch start_epoch, Epoch end_epoch) {
+  return read_user_records(UsageRecord::SERVICE, user, start_epoch, end_epoch);
+}
+
+Records UsageStore::read_changes(UserId user, Epoch start_epoch, Epoch end_epoch) {
+  Records records = read_user_records(UsageRecord::CHANGE, user, start_epoch, end_epoch);
+  std::ranges::sort(records, {}, &UsageRecord::revision);
   return records;
 }
 
 Records UsageStore::read_host_records(TerminalHostId host) {
   Records records;
   append_records(
-      database_.start_query("SELECT body FROM records WHERE kind IN (1, 2) AND subject = ?",
-                            to_index(host)),
+      database_.start_query("SELECT body FROM records WHERE kind IN (?, ?, ?) AND subject = ?",
+                            std::int64_t{UsageRecord::TENURE}, std::int64_t{UsageRecord::DOWNTIME},
+                            std::int64_t{UsageRecord::UPTIME}, to_index(host)),
       records);
+  return records;
+}
+
+Records UsageStore::read_recoveries() {
+  Records records;
+  append_records(database_.start_query("SELECT body FROM records WHERE kind = ?",
+                                       std::int64_t{UsageRecord::RECOVERY}),
+                 records);
   return records;
 }
 

@@ -6,7 +6,9 @@
 #include "checker/measures/outages.hpp"
 #include "checker/records/host_history.hpp"
 #include "checker/records/recorded_run.hpp"
+#include "customer/transitions.hpp"
 #include "customer/wire_terms.hpp"
+#include "registry/registry_node.hpp"
 #include "registry/search_cluster.hpp"
 #include "registry/search_seeds.hpp"
 #include "support/temporary_directory.hpp"
@@ -98,11 +100,14 @@ class UsageSearchTest : public testing::TestWithParam<int> {
       if (index % 4 > 0) change.set_uplink_demand_bps(random.draw_index(1'000'000));
       send_change(change);
     }
-    cluster.run_until(4s);
+    while (cluster.get_time() < 4s) {
+      cluster.run_until(cluster.get_time() + epoch_duration);
+      observe_step();
+    }
     ASSERT_EQ(users.size(), customer_count);
   }
 
-  void change_customer() {
+  virtual void change_customer() {
     wire::TerminalChange change;
     change.set_user(users[random.draw_index(users.size())]);
     const std::uint64_t choice = random.draw_index(10);
@@ -115,8 +120,23 @@ class UsageSearchTest : public testing::TestWithParam<int> {
     send_change(change);
   }
 
+  void collect_changes() {
+    for (const NodeAddress node : cluster.list_nodes(Role::registry)) {
+      auto* const replica = dynamic_cast<registry::RegistryNode*>(cluster.find_node(node));
+      if (!replica || cluster.is_paused(node)) continue;
+      wire::UsageQuery query;
+      query.set_stored_batch_number(batch_numbers[node]);
+      wire::UsageBatch batch;
+      batch.ParseFromString(replica->read_usage(query.SerializeAsString()));
+      batch_numbers[node] = batch.number();
+      if (!batch.records().empty())
+        store.add_records(to_filter_key(node), {batch.records().begin(), batch.records().end()});
+    }
+  }
+
   /// Does what the launchers do.
   void collect_records(bool is_final) {
+    collect_changes();
     for (const NodeAddress node : cluster.list_nodes(Role::terminal_host)) {
       auto* const host = dynamic_cast<TerminalHost*>(cluster.find_node(node));
       if (!host || cluster.is_paused(node)) continue;
@@ -133,10 +153,22 @@ class UsageSearchTest : public testing::TestWithParam<int> {
       // A launcher can fail to store a batch.
       if (!is_final && random.draw_bernoulli(0.1)) continue;
       batch_numbers[node] = batch.number();
+      if (batch.has_customers() && stop_epochs.contains(node)) {
+        wire::UsageRecord& downtime = *batch.add_records();
+        downtime.set_kind(wire::UsageRecord::DOWNTIME);
+        downtime.set_subject(to_index(get_host_id(node)));
+        downtime.set_assignment(get_instance_index(node));
+        downtime.set_end_epoch(batch.process_start_epoch());
+        downtime.set_start_epoch(
+            stop_epochs.extract(node).mapped().value_or(-downtime.end_epoch()));
+      }
       if (batch.records().empty()) continue;
       store.add_records(node.index, {batch.records().begin(), batch.records().end()});
     }
   }
+
+  /// Is called after each step of the simulation.
+  virtual void observe_step() {}
 
   void run_workload(Duration fault_interval, const std::function<void()>& inject_fault) {
     create_customers();
@@ -154,6 +186,7 @@ class UsageSearchTest : public testing::TestWithParam<int> {
         collection_time = now + 1s;
       }
       cluster.run_until(std::min(end_time, now + from_seconds(random.draw_uniform(0.02, 0.15))));
+      observe_step();
     }
     // The first can repeat a batch.
     for (int count = 0; count < 2; ++count) collect_records(/*is_final=*/true);
@@ -228,7 +261,8 @@ class UsageSearchTest : public testing::TestWithParam<int> {
   void expect_agreement(const usage::TerminalUsage& usage, const ExpectedUsage& expected) {
     const EpochSet ambiguous = find_ambiguous_epochs(usage.user);
     EpochSet recorded;
-    for (const auto& [epochs, cause] : usage.outages) recorded.add_span({epochs.start, epochs.end});
+    for (const usage::Outage& outage : usage.outages)
+      recorded.add_span({outage.epochs.start, outage.epochs.end});
     EpochSet outages = recorded;
     outages |= expected.lost;
     for (const checker::EpochSpan outage : outages) {
@@ -260,6 +294,8 @@ class UsageSearchTest : public testing::TestWithParam<int> {
   std::vector<std::uint32_t> users;
   std::map<std::uint32_t, std::vector<Epoch>> change_epochs;  ///< By user.
   std::map<NodeAddress, std::uint64_t> batch_numbers;
+  /// Of the killed instances. The launcher of a replaced machine does not know the epoch.
+  std::map<NodeAddress, std::optional<Epoch>> stop_epochs;
   Epoch max_error_epochs = 0;  ///< Of one outage.
   double expected_bytes = 0;
   double recorded_bytes = 0;
@@ -273,7 +309,7 @@ TEST_P(UsageSearchTest, RecordsAgreeWithTheCheckerUnderNetworkFaults) {
   compare_users([&](const usage::TerminalUsage& usage, const ExpectedUsage& expected) {
     expect_agreement(usage, expected);
     for (const checker::Outage& outage : expected.outages) {
-      for (const auto& [epochs, cause] : usage.outages) {
+      for (const auto& [epochs, cause, membership_index] : usage.outages) {
         if (outage.epochs.clip_to({epochs.start, epochs.end}).get_length() > 1)
           causes[outage.cause].insert(cause);
       }
@@ -312,7 +348,8 @@ TEST_P(UsageSearchTest, FailedInstanceNeitherAddsServiceNorHidesAnOutage) {
               get_epoch(end_time - 1500ms));
     // Each of the two failures costs a takeover, and the records that were not collected.
     EXPECT_LE(totals.unknown_epochs, 2 * get_epoch(6s));
-    for (const auto& [epochs, cause] : usage.outages) EXPECT_LE(epochs.end - epochs.start, 40);
+    for (const usage::Outage& outage : usage.outages)
+      EXPECT_LE(outage.epochs.end - outage.epochs.start, 40);
     EXPECT_GE(totals.served_epochs, expected.guaranteed.get_length() - 150);
     downtime_epochs += totals.lost_epochs[to_index(OutageCause::platform_down)];
   });
@@ -320,6 +357,128 @@ TEST_P(UsageSearchTest, FailedInstanceNeitherAddsServiceNorHidesAnOutage) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UsageSearchTest, list_search_seeds());
+
+/// Sells terminals too, and reads what was owed to each fleet from the registry's rows.
+class UsageOfFleetsTest : public UsageSearchTest {
+ protected:
+  struct OwedTime {
+    std::map<std::string, Epoch> epochs;  ///< By fleet.
+    std::optional<std::string> fleet;     ///< Absent while no minimum is owed.
+    EpochSet all_epochs;
+    Epoch tolerance_epochs = 0;
+  };
+
+  void change_customer() override {
+    UsageSearchTest::change_customer();
+    if (!random.draw_bernoulli(0.3)) return;
+    wire::TerminalChange change;
+    change.set_user(users[random.draw_index(users.size())]);
+    change.set_fleet(fleets[random.draw_index(fleets.size())]);
+    send_change(change);
+  }
+
+  /// Adds the time since the last call, by the replica that has applied the most.
+  void observe_step() override {
+    const registry::CustomerTable* table = nullptr;
+    for (const NodeAddress node : cluster.list_nodes(Role::registry)) {
+      const auto* const replica = dynamic_cast<registry::RegistryNode*>(cluster.find_node(node));
+      if (!replica || replica->get_table().get_cursor().revision() < revision) continue;
+      table = &replica->get_table();
+      revision = table->get_cursor().revision();
+    }
+    const Epoch epoch = get_epoch(cluster.get_time());
+    for (const std::uint32_t user : users) {
+      OwedTime& owed = owed_times[user];
+      if (owed.fleet) owed.epochs[*owed.fleet] += epoch - sample_epoch;
+      if (owed.fleet && sample_epoch < epoch) owed.all_epochs.add_span({sample_epoch, epoch});
+      const auto row = table ? table->get_rows().find_row(to_id<UserId>(user)) : std::nullopt;
+      if (!row) continue;
+      const bool is_pending = customer::has_request_in_flight(*row);
+      const bool is_owed = customer::is_admitted(*row) &&
+                           row->decision().terms().min_rate_bps() > 0 &&
+                           (!is_pending || row->requested_terms().min_rate_bps() > 0);
+      const auto fleet = is_owed ? std::optional(row->fleet()) : std::nullopt;
+      // The terminal and the registry learn of a decision at different times.
+      if (is_pending && !is_owed) owed.tolerance_epochs += epoch - sample_epoch;
+      if (std::exchange(owed.fleet, fleet) != fleet) owed.tolerance_epochs += max_delay_epochs;
+    }
+    sample_epoch = epoch;
+  }
+
+  /// Fails one customer host with all its instances, or a whole machine.
+  void inject_host_fault() {
+    const std::uint64_t choice = random.draw_index(5);
+    NodeSet nodes = draw_machine_nodes();
+    if (choice < 2) {
+      const TerminalHostId host =
+          get_network().get_terminal_host(to_id<UserId>(users[random.draw_index(users.size())]));
+      nodes.clear();
+      for (std::uint32_t index = 0; index < get_network().get_instance_count(host); ++index)
+        nodes.insert(get_instance_address(host, index));
+    }
+    const FaultAction action = choice < 3    ? FaultAction::kill
+                               : choice == 3 ? FaultAction::cut
+                                             : FaultAction::drain;
+    cluster.inject_fault({.action = action, .duration = 6s}, nodes);
+    replaces_disks = choice == 0;
+  }
+
+  static Epoch count_owed_epochs(const usage::UsageTotals& totals) {
+    return totals.served_epochs + totals.count_lost_epochs() + totals.unknown_epochs;
+  }
+
+  /// Between a commit and its effect on a host, with the interval of the samples.
+  static constexpr Epoch max_delay_epochs = 8;
+  const std::vector<std::string> fleets = {"", "first", "second"};
+  std::map<std::uint32_t, OwedTime> owed_times;
+  std::uint64_t revision = 0;
+  Epoch sample_epoch = 0;
+  bool replaces_disks = false;  ///< Of the terminal hosts that the last fault kills.
+};
+
+TEST_P(UsageOfFleetsTest, EachFleetHasTheTimeThatItWasOwed) {
+  cluster.add_kill_observer([this](NodeAddress node) {
+    if (node.role != Role::terminal_host) return;
+    stop_epochs[node] =
+        replaces_disks ? std::nullopt : std::optional(get_epoch(cluster.get_time()));
+    if (replaces_disks) cluster.replace_disks(node);
+  });
+  run_workload(9s, [this] { inject_host_fault(); });
+  const customer::Calendar calendar{get_network().start};
+  compare_users([&](const usage::TerminalUsage& usage, const ExpectedUsage& expected) {
+    OwedTime& owed = owed_times.at(to_index(usage.user));
+    std::map<std::string, usage::UsageTotals> totals;
+    for (const usage::Membership& membership : usage.memberships)
+      totals[membership.fleet].add_totals(usage::sum_totals(membership.days));
+    for (const std::string& fleet : fleets) {
+      EXPECT_NEAR(count_owed_epochs(totals[fleet]), owed.epochs[fleet], owed.tolerance_epochs)
+          << "in the fleet \"" << fleet << '"';
+      if (fleet.empty()) continue;
+      usage::UsageReader reader(
+          store, {calendar, calendar.get_day(0), calendar.get_day(0), get_epoch(end_time), fleet});
+      EXPECT_EQ(
+          reader.read_terminal(usage.user, get_network().get_terminal_host(usage.user)).sum_days(),
+          totals[fleet]);
+    }
+    // Each of the three faults loses at most 4 s of records, and 3 s of a replaced host's uptime.
+    const Epoch unknown_epochs = usage.sum_days().unknown_epochs;
+    EXPECT_LE(unknown_epochs, 3 * get_epoch(7s));
+    EpochSet recorded;
+    for (const usage::Outage& outage : usage.outages)
+      recorded.add_span({outage.epochs.start, outage.epochs.end});
+    const Epoch tolerance_epochs = std::ssize(usage.outages) + std::ssize(expected.outages) +
+                                   find_ambiguous_epochs(usage.user).get_length();
+    EXPECT_LE((recorded & (expected.guaranteed - expected.lost)).get_length(), tolerance_epochs);
+    // For the checker, a minimum lasts until its terminal learns of the end.
+    EXPECT_LE(((expected.lost & owed.all_epochs) - recorded).get_length(),
+              unknown_epochs + tolerance_epochs + owed.tolerance_epochs)
+        << "the checker has the outages " << testing::PrintToString(list_bounds(expected.lost))
+        << ", and the records have " << testing::PrintToString(list_bounds(recorded));
+  });
+  EXPECT_LE(recorded_bytes, 1.01 * expected_bytes);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UsageOfFleetsTest, list_search_seeds());
 
 class UsageOfManyCustomersTest : public UsageSearchTest {};
 
@@ -355,6 +514,32 @@ TEST_P(UsageOfManyCustomersTest, RecordsAreCompleteFiveSecondsAfterADeletion) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UsageOfManyCustomersTest, testing::Values(0));
+
+class UsageOfRestartedRegistryTest : public UsageSearchTest {};
+
+// The scenario's small logs are compacted before the first collection.
+TEST_P(UsageOfRestartedRegistryTest, UncollectedChangesSurviveInSnapshots) {
+  create_customers();
+  const std::vector<NodeAddress> replicas = cluster.list_nodes(Role::registry);
+  cluster.inject_fault({.action = FaultAction::kill, .duration = 1s},
+                       {replicas.begin(), replicas.end()});
+  cluster.run_until(8s);
+  collect_changes();
+  const auto& rows = dynamic_cast<registry::RegistryNode&>(*cluster.find_node(replicas.front()))
+                         .get_table()
+                         .get_rows();
+  int minimum_count = 0;
+  for (const std::uint32_t index : users) {
+    const auto user = to_id<UserId>(index);
+    const wire::Customer row = rows.find_row(user).value();
+    const bool is_owed = customer::is_admitted(row) && row.decision().terms().min_rate_bps() > 0;
+    EXPECT_EQ(store.read_changes(user, 0, get_epoch(8s)).size(), is_owed) << "user " << index;
+    minimum_count += is_owed;
+  }
+  EXPECT_GT(minimum_count, customer_count / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UsageOfRestartedRegistryTest, testing::Values(0));
 
 class UsageUnderOneSatelliteTest : public UsageSearchTest {};
 

@@ -33,12 +33,15 @@ class Outage:
 
 @dataclass(frozen=True)
 class TerminalUsage:
+    """With `is_stale`, no machine that answered is sure to have all records."""
+
     user: int
     name: str | None
     fleet: str | None
     totals: UsageTotals
     days: dict[datetime.date, UsageTotals]
     outages: tuple[Outage, ...]
+    is_stale: bool = False
 
 
 @dataclass(frozen=True)
@@ -49,6 +52,7 @@ class FleetUsage:
     totals: UsageTotals
     days: dict[datetime.date, UsageTotals]
     terminals: dict[int, UsageTotals]
+    is_stale: bool = False
 
 
 def get_fleet_path(fleet: str) -> str:
@@ -77,10 +81,13 @@ def parse_terminal_usage(source: Json) -> TerminalUsage:
     )
     return TerminalUsage(
         source["user"], source["name"], source["fleet"], _parse_totals(source), _parse_days(source),
-        outages,
+        outages, source.get("is_stale", False),
     )
 
 
 def parse_fleet_usage(source: Json) -> FleetUsage:
     terminals = {item["user"]: _parse_totals(item) for item in source["terminals"]}
-    return FleetUsage(source["fleet"], _parse_totals(source), _parse_days(source), terminals)
+    return FleetUsage(
+        source["fleet"], _parse_totals(source), _parse_days(source), terminals,
+        source.get("is_stale", False),
+    )

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <asio/steady_timer.hpp>
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <future>
@@ -51,6 +52,9 @@ class ClusterControl {
   /// Queries a local node without blocking, from any thread. `handler` is called once, usually on
   /// the launcher's thread, and must not block.
   void start_query(NodeAddress node, wire::NodeQuery query, Duration timeout, QueryHandler handler);
+  /// Whether this machine's service records can lack some that another machine has.
+  bool are_records_stale() const { return are_records_stale_; }
+  void set_records_stale(bool is_stale) { are_records_stale_ = is_stale; }
 
   // These block. Any thread except the launcher's may call them.
 
@@ -92,6 +96,7 @@ class ClusterControl {
   FaultExecutor& executor_;
   std::map<std::uint64_t, SentQuery> sent_queries_;  ///< Only for the launcher's thread.
   std::uint64_t last_query_id_ = 0;
+  std::atomic<bool> are_records_stale_ = false;
   mutable std::mutex mutex_;
   std::vector<UnsentQuery> unsent_queries_;
   std::shared_ptr<const DeploymentSnapshot> snapshot_;

@@ -118,8 +118,10 @@ void LauncherBase::open_control(const StateDirectory* state) {
   control_->publish_deployment(deployment_);
   // The cluster can have served for any time after the backup of a restored directory.
   std::optional<Time> stop_time;
-  if (state && !state->is_restored() && state->get_last_time() > 0us)
-    stop_time = state->read_last_running_time(clock_.get_time());
+  if (state && !state->is_restored()) {
+    stop_time =
+        state->get_last_time() > 0us ? state->read_last_running_time(clock_.get_time()) : 0us;
+  }
   std::function<UsagePeers()> list_peers = [this] {
     UsagePeers peers{setup_.host->launcher_endpoints, setup_.keys.list_run_keys()};
     peers.endpoints.erase(peers.endpoints.begin() + setup_.host->host_index);

@@ -136,6 +136,11 @@ class FullRoleAdapter final : public RoleAdapter {
             answer.set_specification(reply);
             send_answer(std::move(answer));
           });
+    } else if (query.has_host() && role_ == Role::registry) {
+      wire::NodeAnswer answer;
+      answer.mutable_host()->set_usage(
+          dynamic_cast<RegistryNode&>(node).read_usage(query.host().read_usage()));
+      send_answer(std::move(answer));
     } else if (query.has_host()) {
       forward_host_query(node, *context_, query.host(), send_answer);
     } else if (query.has_layout() || query.has_ledger()) {

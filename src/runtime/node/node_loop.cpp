@@ -58,6 +58,7 @@ bool can_answer_query(Role role, const wire::NodeQuery& query) {
   if (query.has_ledger()) return role == Role::controller;
   if (query.has_layout()) return is_replica(role);
   if (query.has_specification()) return role == Role::api_agent;
+  if (query.host().has_read_usage() && role == Role::registry) return true;
   if (query.has_host()) return role == Role::terminal_host || role == Role::api_agent;
   return role == Role::terminal_host || !query.has_population_index();
 }

@@ -229,6 +229,7 @@ void Service::handle_tick() {
   const Time now = clock_.get_time();
   next_tick_ = now + (history_.is_serving() ? tick_interval : starting_tick_interval);
   state_.record_time(now);
+  if (usage_) usage_->set_registry_contact(!reporter_.is_registry_silent());
   environment_.run_step("query recovered regions", [this] { complete_recoveries(); });
   environment_.run_step("remove retired nodes", [&] { deployer_.remove_retired_nodes(now); });
   environment_.run_step("query restored replicas", [this] { seeder_.seed_replicas(); });

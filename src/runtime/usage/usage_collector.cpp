@@ -4,20 +4,23 @@ namespace skylease::runtime {
 namespace {
 
 constexpr Duration query_timeout = 1s;
+/// Bounds how long the backlog of one node delays the records of the others.
+constexpr Duration max_round_duration = 3s;
 
 wire::UsageRecord make_downtime(NodeAddress instance, Time start, Epoch end_epoch) {
   wire::UsageRecord record;
   record.set_kind(wire::UsageRecord::DOWNTIME);
   record.set_subject(to_index(get_host_id(instance)));
   record.set_assignment(get_instance_index(instance));
-  record.set_start_epoch(get_epoch(start));
+  // The start is a part of the key, so an unknown one must differ for each process.
+  record.set_start_epoch(start > Time::zero() ? get_epoch(start) : -end_epoch);
   record.set_end_epoch(end_epoch);
   return record;
 }
 
 }  // namespace
 
-std::vector<NodeAddress> UsageCollector::list_hosts() const {
+std::vector<NodeAddress> UsageCollector::list_sources(bool is_final) const {
   const std::shared_ptr<const DeploymentSnapshot> snapshot = control_->get_snapshot();
   const std::vector<PopulationSpec>& populations = snapshot->deployment.scenario.populations;
   NodeSet external_hosts;
@@ -28,6 +31,8 @@ std::vector<NodeAddress> UsageCollector::list_hosts() const {
   }
   std::vector<NodeAddress> nodes = snapshot->local_nodes;
   std::erase_if(nodes, [&](NodeAddress node) {
+    // A replica keeps its records across a stop.
+    if (node.role == Role::registry) return is_final || external_hosts.empty();
     return node.role != Role::terminal_host ||
            !external_hosts.contains(to_address(get_host_id(node)));
   });
@@ -36,13 +41,15 @@ std::vector<NodeAddress> UsageCollector::list_hosts() const {
 
 std::vector<NodeAddress> UsageCollector::collect_records(bool is_final,
                                                          const RecordHandler& handle_records) {
-  Round round{list_hosts()};
+  Round round{list_sources(is_final)};
   for (const NodeAddress node : round.unfinished_nodes)
     hosts_.try_emplace(node, Host{.stop_time = stop_time_});
-  stop_time_.reset();
+  // A host that starts later comes from another machine, or is new.
+  stop_time_ = Time::zero();
   const Duration timeout = is_final ? final_query_timeout : query_timeout;
+  const Time end_time = is_final ? infinite_time : control_->get_time() + max_round_duration;
   // Each final query settles all terminals again.
-  while (!round.unfinished_nodes.empty())
+  while (!round.unfinished_nodes.empty() && control_->get_time() < end_time)
     collect_batches(std::exchange(is_final, false), timeout, handle_records, round);
   return round.silent_nodes;
 }
@@ -68,8 +75,9 @@ void UsageCollector::collect_batches(bool is_final, Duration timeout,
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     Host& host = hosts_.at(nodes[index]);
     const Answer answer = answers[index].get();
-    if (!answer && !host.stop_time) host.stop_time = control_->get_time();
-    if (answer && answer->ByteSizeLong() == 0) round.silent_nodes.push_back(nodes[index]);
+    const bool is_silent = answer && answer->ByteSizeLong() == 0;
+    if ((!answer || is_silent) && !host.stop_time) host.stop_time = control_->get_time();
+    if (is_silent) round.silent_nodes.push_back(nodes[index]);
     wire::UsageBatch batch;
     if (!answer || !batch.ParseFromString(answer->host().usage()) || batch.number() == 0) continue;
     if (host.stop_time && batch.has_customers() &&

@@ -7,18 +7,19 @@
 
 namespace skylease::runtime {
 
-/// Takes the service records of this machine's terminal hosts, and adds when they did not run. Its
-/// calls block, so the launcher's thread must not make them.
+/// Takes the service records of this machine's terminal hosts and registry replicas, and adds when
+/// the hosts did not run. Its calls block, so the launcher's thread must not make them.
 class UsageCollector {
  public:
   /// If it throws, the hosts repeat those records.
   using RecordHandler = std::function<void(usage::Records&&)>;
 
-  /// `stop_time` is when an earlier launcher last ran the nodes, if that is known.
+  /// `stop_time` is when an earlier launcher last ran the nodes, or 0 for a new directory. Without
+  /// it, nothing shows that they were stopped.
   UsageCollector(std::shared_ptr<ClusterControl> control, std::optional<Time> stop_time)
       : control_(std::move(control)), stop_time_(stop_time) {}
 
-  /// Passes all available records to `handle_records`. Returns the running hosts that did not
+  /// Passes the available records to `handle_records`. Returns the running hosts that did not
   /// answer. See `UsageQuery.is_final`.
   std::vector<NodeAddress> collect_records(bool is_final, const RecordHandler& handle_records);
 
@@ -27,7 +28,8 @@ class UsageCollector {
  private:
   struct Host {
     std::uint64_t stored_batch_number = 0;
-    std::optional<Time> stop_time;  ///< Set from when it is found stopped until it answers.
+    std::optional<Time>
+        stop_time;  ///< Set from when it is found stopped or silent until it answers.
   };
 
   struct Round {
@@ -35,7 +37,7 @@ class UsageCollector {
     std::vector<NodeAddress> silent_nodes;
   };
 
-  std::vector<NodeAddress> list_hosts() const;
+  std::vector<NodeAddress> list_sources(bool is_final) const;
   /// Takes one batch from each of `round.unfinished_nodes`.
   void collect_batches(bool is_final, Duration timeout, const RecordHandler& handle_records,
                        Round& round);

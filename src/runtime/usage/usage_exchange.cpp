@@ -56,19 +56,21 @@ std::optional<wire::UsageExchange> call_peer(Endpoint peer, const std::vector<Ke
 
 }  // namespace
 
-bool exchange_usage(StoreHandle& store, Endpoint peer, const std::vector<Key>& run_keys,
-                    const UsageCallMonitor& monitor) {
+ExchangeResult exchange_usage(StoreHandle& store, Endpoint peer, const std::vector<Key>& run_keys,
+                              const UsageCallMonitor& monitor) {
   wire::UsageExchange message;
   if (store.has_file())
     store.use_store([&](usage::UsageStore& opened) { message = opened.start_exchange(); });
+  ExchangeResult result = ExchangeResult::partial;
   for (int round = 0; round < max_round_count; ++round) {
     const auto answer = call_peer(peer, run_keys, message, monitor.should_stop);
-    if (!answer) return false;
+    if (!answer) return ExchangeResult::failed;
     message = answer_message(store, *answer);
+    if (usage::has_all_changes(*answer)) result = ExchangeResult::complete;
     if (message.changes().empty() && answer->changes().empty()) break;
     monitor.report_progress();
   }
-  return true;
+  return result;
 }
 
 bool UsageForwarder::send_records(std::span<const wire::UsageRecord> records,

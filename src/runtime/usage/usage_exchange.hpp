@@ -25,10 +25,16 @@ struct UsageCallMonitor {
   std::function<void()> report_progress;
 };
 
-/// Exchanges records with `peer` until both have the same, or for a limited time. Returns
-/// false if the peer fails, as does one of an earlier release. Blocks, and throws DatabaseError.
-bool exchange_usage(StoreHandle& store, Endpoint peer, const std::vector<Key>& run_keys,
-                    const UsageCallMonitor& monitor);
+enum class ExchangeResult : std::uint8_t {
+  failed,   ///< The peer did not answer, or is of a release without records.
+  partial,  ///< The store still lacks some of the peer's records.
+  complete
+};
+
+/// Exchanges records with `peer` until both have the same, or for a limited time. Blocks, and
+/// throws DatabaseError.
+ExchangeResult exchange_usage(StoreHandle& store, Endpoint peer, const std::vector<Key>& run_keys,
+                              const UsageCallMonitor& monitor);
 
 /// Writes records to the store of another machine, from which they spread to all. It needs no disk.
 class UsageForwarder {

@@ -17,6 +17,8 @@ constexpr Duration step_interval = 1s;
 /// A stop gives up on the final records after this long without progress, as on a disk that hangs.
 constexpr Duration stall_timeout =
     std::max(usage_call_timeout, UsageCollector::final_query_timeout) + step_interval;
+/// The records are stale without a complete exchange for this long. It outlasts silent peers.
+constexpr Duration max_exchange_age = 4 * usage_call_timeout;
 constexpr Duration exit_timeout = 500ms;
 constexpr std::size_t max_transaction_record_count = 4096;
 
@@ -172,13 +174,39 @@ struct UsageService::State {
     update_state([&] { save_error = error; });
   }
 
-  void replicate_records(StoreHandle& store, Phase end_phase) {
+  /// Changes the members below `mutex`, and publishes whether the records are stale.
+  void update_staleness(const std::function<void()>& update) {
+    const std::lock_guard lock(mutex);
+    update();
+    if (!has_registry_contact) exchange_time.reset();
+    control->set_records_stale(
+        has_peers && (!exchange_time || control->get_time() >= *exchange_time + max_exchange_age));
+  }
+
+  /// Exchanges records with one peer. A store that is behind tries all, since one can be behind
+  /// too.
+  void replicate_records(StoreHandle& store, Phase end_phase) try {
     const UsagePeers peers = draw_peers();
+    const Time start = control->get_time();
+    const bool needs_all_peers = end_phase != Phase::stopped && !has_caught_up;
+    std::optional<bool> is_complete;
     for (const Endpoint peer : peers.endpoints) {
-      if (get_phase() >= end_phase ||
-          exchange_usage(store, peer, peers.run_keys, make_monitor(end_phase)))
-        return;
+      if (get_phase() >= end_phase) return;
+      const ExchangeResult result =
+          exchange_usage(store, peer, peers.run_keys, make_monitor(end_phase));
+      if (result == ExchangeResult::failed) continue;
+      is_complete = is_complete.value_or(true) && result == ExchangeResult::complete;
+      if (!needs_all_peers) break;
     }
+    has_caught_up = is_complete.value_or(has_caught_up);
+    update_staleness([&] {
+      has_peers = !peers.endpoints.empty();
+      if (is_complete) exchange_time = *is_complete ? std::optional(start) : std::nullopt;
+    });
+  } catch (const usage::DatabaseError&) {
+    has_caught_up = false;
+    update_staleness([&] { exchange_time.reset(); });
+    throw;
   }
 
   void run_replicator(const std::filesystem::path& path) {
@@ -200,10 +228,14 @@ struct UsageService::State {
   std::shared_ptr<ClusterControl> control;
   std::function<UsagePeers()> list_peers;
   std::vector<std::future<void>> thread_exits;
+  bool has_caught_up = false;  ///< Only for the replicating thread.
   std::mutex mutex;
   std::condition_variable changed;
   Phase phase = Phase::running;
   std::uint64_t progress_count = 0;
+  bool has_peers = false;
+  bool has_registry_contact = true;
+  std::optional<Time> exchange_time;  ///< The start of the last complete exchange.
   UsagePeers final_peers;
   std::optional<std::size_t> unsaved_count;  ///< Of the final records, once they are collected.
   std::string save_error;
@@ -216,6 +248,9 @@ UsageService::UsageService(std::shared_ptr<ClusterControl> control,
     : state_(std::make_shared<State>()) {
   state_->control = std::move(control);
   state_->list_peers = std::move(list_peers);
+  state_->update_staleness([this] {
+    state_->has_peers = state_->list_peers && !state_->list_peers().endpoints.empty();
+  });
   const std::filesystem::path path = std::filesystem::absolute(usage::get_store_path(directory));
   const auto start_thread = [&](std::function<void(State&)> run) {
     std::promise<void> exit;
@@ -240,6 +275,10 @@ UsageService::~UsageService() {
   state_->advance_phase(State::Phase::stopped);
   const auto deadline = std::chrono::steady_clock::now() + exit_timeout;
   for (const std::future<void>& exit : state_->thread_exits) exit.wait_until(deadline);
+}
+
+void UsageService::set_registry_contact(bool has_contact) {
+  state_->update_staleness([&] { state_->has_registry_contact = has_contact; });
 }
 
 void UsageService::collect_final_records() {

@@ -18,6 +18,9 @@ class UsageService {
   /// Requires that `control` is closed.
   ~UsageService();
 
+  /// Call regularly. Machines that are cut off together have each other's records, but no others.
+  void set_registry_contact(bool has_contact);
+
   // These block for as long as the work makes progress.
   /// Takes the records up to now from the terminal hosts, which can then stop. The launcher's
   /// thread must run the tasks of `control` meanwhile.

@@ -1,4 +1,4 @@
-"""Service records derive a downtime from the adjacent records instead of the committed changes."""
+"""A downtime counts for what the committed admissions, releases and changes of fleet owe."""
 
 import shutil
 import time
@@ -6,7 +6,6 @@ from types import SimpleNamespace
 
 import pytest
 from customer_cluster import admit_customers, connect_client, sum_owed_s, wait_for_more_service
-from expected_failure import assert_promise, mark_known_issue
 from ring_cluster import start_ring
 
 DOWNTIME_S = 10
@@ -39,22 +38,18 @@ def crash(program, tmp_path_factory):
             max_owed_s=state.time_s - start_s)
 
 
-@mark_known_issue("a crash right after an admission omits the downtime from its record")
 def test_downtime_after_an_admission_is_recorded(crash):
-    assert_promise(sum_owed_s(crash.admitted) >= crash.min_owed_s, crash)
+    assert sum_owed_s(crash.admitted) >= crash.min_owed_s, crash
 
 
-@mark_known_issue("a crash right after a change of fleet charges the downtime to the former fleet")
 def test_crash_after_a_sale_does_not_count_for_the_seller(crash):
-    assert_promise(sum_owed_s(crash.sold) <= crash.max_owed_s + TOLERANCE_S, crash)
+    assert sum_owed_s(crash.sold) <= crash.max_owed_s + TOLERANCE_S, crash
 
 
-@mark_known_issue("a crash right after a release makes the downtime unknown_s")
 def test_nothing_is_owed_after_a_release(crash):
-    assert_promise(sum_owed_s(crash.released) <= crash.max_owed_s + TOLERANCE_S, crash)
+    assert sum_owed_s(crash.released) <= crash.max_owed_s + TOLERANCE_S, crash
 
 
-@mark_known_issue("a change of fleet during a downtime is recorded only at its end")
 def test_downtime_after_a_sale_counts_for_the_buyer(serving_hosts):
     edge, client = serving_hosts["edge"], connect_client(serving_hosts["a"])
     [user] = admit_customers(client, 1, fleet="seller")
@@ -65,10 +60,9 @@ def test_downtime_after_a_sale_counts_for_the_buyer(serving_hosts):
     edge.start_cluster()
     wait_for_more_service(client, user)
     totals = {fleet: client.get_fleet_usage(fleet).totals for fleet in ("seller", "buyer")}
-    assert_promise(totals["buyer"].outage_s >= DOWNTIME_S - TOLERANCE_S, totals)
+    assert totals["buyer"].outage_s >= DOWNTIME_S - TOLERANCE_S, totals
 
 
-@mark_known_issue("a deletion during a downtime turns the whole downtime into unknown_s")
 def test_downtime_before_a_deletion_is_an_outage(serving_hosts):
     edge, client = serving_hosts["edge"], connect_client(serving_hosts["a"])
     deleted, kept = admit_customers(client, 2)
@@ -79,10 +73,9 @@ def test_downtime_before_a_deletion_is_an_outage(serving_hosts):
     edge.start_cluster()
     wait_for_more_service(client, kept)
     totals = client.get_terminal(deleted).get_usage().totals
-    assert_promise(totals.outage_s >= DOWNTIME_S - TOLERANCE_S, totals)
+    assert totals.outage_s >= DOWNTIME_S - TOLERANCE_S, totals
 
 
-@mark_known_issue("the whole downtime of a replaced machine without a standby is unknown_s")
 def test_downtime_of_a_replaced_machine_is_an_outage(serving_hosts):
     edge, client = serving_hosts["edge"], connect_client(serving_hosts["a"])
     [user] = admit_customers(client, 1)
@@ -92,4 +85,4 @@ def test_downtime_of_a_replaced_machine_is_an_outage(serving_hosts):
     time.sleep(MAX_UNKNOWN_S + TOLERANCE_S)
     edge.start_cluster()
     totals = wait_for_more_service(client, user).totals
-    assert_promise(totals.outage_s_by_cause.get("platform_down", 0) >= TOLERANCE_S, totals)
+    assert totals.outage_s_by_cause.get("platform_down", 0) >= TOLERANCE_S, totals

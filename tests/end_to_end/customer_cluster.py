@@ -1,4 +1,4 @@
-"""Customers, event streams and clusters of three machines for the tests of open bugs."""
+"""Customers, event streams and clusters of three machines."""
 
 import contextlib
 import json
@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 import skylease
-from expected_failure import require_precondition
 from lasting_cluster import open_machines, start_hosts, write_scenario
 from machine_network import ADDRESSES
 from process_cluster import TIMEOUT_S, find_node_processes, wait_until
@@ -116,4 +115,4 @@ class EventRecorder:
 
     def wait_for_users(self, user_count):
         wait_until(lambda: self.error or len(self.get_last_states()) >= user_count)
-        require_precondition(not self.error, f"the stream ended early: {self.error!r}")
+        assert not self.error, f"the stream ended early: {self.error!r}"

@@ -6,10 +6,10 @@
 #include "core/time.hpp"
 #include "customer/usage.pb.h"
 
-namespace skylease::terminal_host {
+namespace skylease::customer {
 
 /// The service records that the launcher has not stored yet. It keeps only the latest version of
-/// each, and outlasts the assignments of its instance.
+/// each. That of a terminal host outlasts the assignments of its instance.
 class UsageOutbox {
  public:
   explicit UsageOutbox(Time process_start)
@@ -19,6 +19,8 @@ class UsageOutbox {
   void add_record(const wire::UsageRecord& record);
   /// Returns the last batch again, unless its number is `stored_batch_number`.
   const wire::UsageBatch& get_batch(std::uint64_t stored_batch_number, bool has_customers);
+  /// Appends each record that is not known to be stored, serialized.
+  void copy_records(google::protobuf::RepeatedPtrField<std::string>& records) const;
 
  private:
   using Key = std::tuple<int, std::uint32_t, Epoch, std::uint64_t>;
@@ -30,4 +32,4 @@ class UsageOutbox {
   wire::UsageBatch batch_;
 };
 
-}  // namespace skylease::terminal_host
+}  // namespace skylease::customer

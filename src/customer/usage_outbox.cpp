@@ -1,6 +1,6 @@
-#include "terminal_host/usage_outbox.hpp"
+#include "customer/usage_outbox.hpp"
 
-namespace skylease::terminal_host {
+namespace skylease::customer {
 namespace {
 
 /// Ten days of 50,000 customers.
@@ -36,4 +36,9 @@ const wire::UsageBatch& UsageOutbox::get_batch(std::uint64_t stored_batch_number
   return batch_;
 }
 
-}  // namespace skylease::terminal_host
+void UsageOutbox::copy_records(google::protobuf::RepeatedPtrField<std::string>& records) const {
+  for (const wire::UsageRecord& record : batch_.records()) record.SerializeToString(records.Add());
+  for (const auto& [key, bytes] : records_) *records.Add() = bytes;
+}
+
+}  // namespace skylease::customer
