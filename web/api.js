@@ -42,9 +42,9 @@
  *   terminal_type: ?string, is_stale: boolean, is_host_silent: boolean}} TerminalState
  * @typedef {{start: string, duration_s: number, cause: string}} Outage
  * @typedef {{availability: ?number, outage_s: number, unknown_s: number, downlink_bytes: number,
- *   uplink_bytes: number, outages: Outage[]}} TerminalUsage
+ *   uplink_bytes: number, outages: Outage[], is_stale: boolean}} TerminalUsage
  * @typedef {{access: string, fleet: ?string, time: string, has_verdict: boolean}} Session
- * @typedef {{result: string, directory: string, invalid_reasons: string[],
+ * @typedef {{result: string, directory: string, invalid_reasons: string[], warnings: string[],
  *   violations: Record<string, number>, min_rate_availability: ?number}} Verdict
  * @typedef {{position: Position, region: number, problem: string, reason: ?string,
  *   user_count: number, example_user: number}} TileProblem

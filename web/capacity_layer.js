@@ -72,7 +72,8 @@ export class CapacityLayer {
   /** @param {number} index */
   describeArea(index) {
     const area = this.areas[index];
-    return area ? `${formatUsedShare(area)} used\n${formatSpareRate(area)} of minimums fit` : "";
+    if (!area) return "";
+    return `${formatUsedShare(area)} used\nroughly ${formatSpareRate(area)} spare, before fade margins`;
   }
 
   /** @param {CanvasRenderingContext2D} context */

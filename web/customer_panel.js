@@ -62,6 +62,7 @@ function describeUsage(usage) {
   const omittedCount = usage.outages.length - MAX_OUTAGE_COUNT;
   return [
     `Availability ${formatAvailability(usage.availability ?? NaN)}`,
+    usage.is_stale && "possibly incomplete",
     `${usage.outage_s} s of outages`,
     `${usage.unknown_s} s unknown`,
     `${formatBytes(usage.downlink_bytes)} down`,
@@ -104,18 +105,30 @@ export class CustomerPanel {
     const text = this.input.value.trim();
     const search = text && `&search=${encodeURIComponent(text)}`;
     try {
-      /** @type {{terminals: TerminalState[], next_user: ?number}} */
+      /** @type {{terminals: TerminalState[], next_user: ?number, is_stale: boolean}} */
       const page = await this.api.getJson(`terminals?limit=${MAX_MATCH_COUNT}${search}`);
+      const namedStates = text && page.next_user !== null ? await this.findName(text) : [];
       if (count !== this.searchCount) return;
-      replaceRows("customers", page.terminals.map(state => this.createMatchRow(state)));
-      const matchCount = page.terminals.length;
-      setText("customers-summary", page.next_user !== null ? `The first ${matchCount} customers` :
-        `${matchCount || "No"} customer${matchCount === 1 ? "" : "s"}`);
+      const states = [...namedStates,
+        ...page.terminals.filter(state => namedStates.every(({user}) => user !== state.user))];
+      replaceRows("customers", states.map(state => this.createMatchRow(state)));
+      const matchCount = states.length;
+      const summary = page.next_user !== null ? `The first ${matchCount} customers` :
+        `${matchCount || "No"} customer${matchCount === 1 ? "" : "s"}`;
+      setText("customers-summary", summary + (page.is_stale ? ", possibly outdated" : ""));
     } catch (error) {
       if (count !== this.searchCount) return;
       replaceRows("customers", []);
       setText("customers-summary", describeError(error));
     }
+  }
+
+  /**
+   * Longer names can fill the first page of a search.
+   * @param {string} name @returns {Promise<TerminalState[]>}
+   */
+  async findName(name) {
+    return (await this.api.getJson(`terminals?name=${encodeURIComponent(name)}`)).terminals;
   }
 
   /** @param {TerminalState} state */

@@ -32,6 +32,7 @@ async function injectFault(api, action, target) {
 
 /** @param {import("./api.js").Api} api @param {import("./api.js").Network} network */
 export function addFaultControls(api, network) {
+  getElement("faults-panel").classList.remove("read-only");
   const population = getTypedElement("fault-population", HTMLSelectElement);
   for (const {name, customer_hosts: customerHostCount} of network.populations) {
     // Customers have no main region, which the buttons for a leader need.

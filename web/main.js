@@ -50,7 +50,6 @@ class Dashboard {
     this.map = new MapPanel(network, land, node => this.beam.selectBeam(node), api);
     this.customers = new CustomerPanel(api, user => this.user.followUser(user));
     document.title = `${network.scenario} · Skylease`;
-    addFaultControls(api, network);
   }
 
   startUpdates() {
@@ -89,7 +88,7 @@ class Dashboard {
     showHealth(status, this.map.nodes.access_nodes, faults);
     showRegions(status.regions);
     showFaults(faults);
-    drawAvailability(timeline, faults);
+    drawAvailability(timeline, faults, status.min_rate_users);
     drawRestores(timeline, faults);
   }
 
@@ -141,13 +140,14 @@ function showFleet(api, fleet) {
   return new CustomerPanel(api, () => {});
 }
 
-/** @param {Api} api @param {boolean} hasVerdict */
-async function showCluster(api, hasVerdict) {
+/** @param {Api} api @param {import("./api.js").Session} session */
+async function showCluster(api, session) {
   const [network, land] = await Promise.all([api.getJson("network"), loadLand()]);
   getElement("dashboard").hidden = false;
   const dashboard = new Dashboard(api, network, land);
   dashboard.startUpdates();
-  if (hasVerdict) followRun(api, dashboard.connection);
+  if (session.access === "full") addFaultControls(api, network);
+  if (session.has_verdict) followRun(api, dashboard.connection);
 }
 
 /** @param {string} token */
@@ -156,7 +156,7 @@ async function connectDashboard(token) {
     const api = new Api(token);
     /** @type {import("./api.js").Session} */
     const session = await api.getJson("session");
-    if (session.fleet === null) await showCluster(api, session.has_verdict);
+    if (session.fleet === null) await showCluster(api, session);
     else showFleet(api, session.fleet);
     sessionStorage.setItem("token", token);
     getElement("support").hidden = false;

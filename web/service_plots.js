@@ -29,14 +29,19 @@ function computeAvailability(seconds) {
  * Counts the minimums that an incomplete second lacks as unserved.
  * @param {Second[]} seconds @param {number} minimumCount
  */
-export function computeAvailabilityBound(seconds, minimumCount) {
+function completeSeconds(seconds, minimumCount) {
   const fullCount = Math.max(minimumCount * EPOCHS_PER_SECOND,
     ...seconds.map(second => second.min_rate_user_epochs));
-  return computeAvailability(seconds.map(second => second.complete ? second : {
+  return seconds.map(second => second.complete ? second : {
     ...second,
     min_rate_user_epochs: fullCount,
     unserved_user_epochs: second.unserved_user_epochs + fullCount - second.min_rate_user_epochs,
-  }));
+  });
+}
+
+/** @param {Second[]} seconds @param {number} minimumCount */
+export function computeAvailabilityBound(seconds, minimumCount) {
+  return computeAvailability(completeSeconds(seconds, minimumCount));
 }
 
 /**
@@ -66,9 +71,10 @@ function createTimePlot(id, seconds, faults, yRange) {
   return plot;
 }
 
-/** @param {Timeline} timeline @param {Fault[]} faults */
-export function drawAvailability({seconds}, faults) {
-  const points = seconds.filter(second => second.min_rate_user_epochs > 0)
+/** @param {Timeline} timeline @param {Fault[]} faults @param {number} minimumCount */
+export function drawAvailability({seconds}, faults, minimumCount) {
+  const points = completeSeconds(seconds, minimumCount)
+    .filter(second => second.min_rate_user_epochs > 0)
     .map(second => [second.end_s - 0.5, computeAvailability([second])]);
   const lowest = Math.min(1, ...points.map(point => point[1]));
   const span = [0.001, 0.004, 0.01, 0.04, 0.1, 0.4].find(limit => lowest >= 1 - limit) || 1;
@@ -81,8 +87,9 @@ export function drawAvailability({seconds}, faults) {
     plot.fillRectangle([endS - 1, endS], [1 - span, 1], `${COLORS.warning}40`);
   drawLine(plot.context, points.map(([x, y]) => plot.toPixel(x, y)), COLORS.good, 2);
   const emptySummary = describeMissingSeconds(seconds) ? "Unknown" : "No minimum is admitted";
+  const bound = describeMissingSeconds(seconds) && "≥ ";
   const summary = points.length === 0 ? emptySummary :
-    `Worst second ${formatAvailability(lowest)} · faults are shaded`;
+    `Worst second ${bound}${formatAvailability(lowest)} · faults are shaded`;
   setText("availability-summary", summary + describeMissingSeconds(seconds));
 }
 

@@ -19,6 +19,7 @@ function describeVerdict(verdict) {
   const availability = verdict.min_rate_availability;
   return [
     RESULT_TEXTS[verdict.result],
+    ...verdict.warnings,
     ...Object.entries(verdict.violations).filter(([, count]) => count > 0)
       .map(([name, count]) => `${name} ${formatCount(count)}`),
     ...verdict.invalid_reasons,

@@ -1,5 +1,6 @@
 #include "api/service_accumulator.hpp"
 
+#include "core/host_instances.hpp"
 #include "terminal_host/service_history.hpp"
 
 namespace skylease::api {
@@ -28,7 +29,9 @@ ServiceTimeline ServiceAccumulator::add_samples(std::span<const HostSamples> hos
   const std::lock_guard lock(mutex_);
   // A later second is not overdue: a host that has answered has yet to sample it.
   std::int64_t last_s = std::chrono::floor<std::chrono::seconds>(now).count();
+  std::set<TerminalHostId> host_ids;
   for (const auto& [host, answer] : hosts) {
+    host_ids.insert(get_host_id(host));
     for (const wire::ServiceSample& sample : answer.samples()) add_sample(host, sample);
     if (!answer.samples().empty()) last_s = std::min(last_s, answer.samples().rbegin()->time_s());
   }
@@ -38,7 +41,7 @@ ServiceTimeline ServiceAccumulator::add_samples(std::span<const HostSamples> hos
   ServiceTimeline timeline{totals_};
   for (std::int64_t end_s = first_s; end_s <= last_s && !hosts.empty(); ++end_s) {
     const Second& second = seconds_[end_s];
-    timeline.seconds[end_s] = {second.increments, second.host_count == hosts.size()};
+    timeline.seconds[end_s] = {second.increments, second.hosts.size() == host_ids.size()};
   }
   return timeline;
 }
@@ -57,7 +60,7 @@ void ServiceAccumulator::add_sample(NodeAddress host, const wire::ServiceSample&
   if (is_same_process && sample.time_s() == last.time_s() + 1) {
     Second& second = seconds_[sample.time_s()];
     add_increments(last, sample, second.increments);
-    ++second.host_count;
+    second.hosts.insert(get_host_id(host));
   }
   last = sample;
 }

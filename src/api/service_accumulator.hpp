@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -39,7 +40,8 @@ class ServiceAccumulator {
  private:
   struct Second {
     terminal::ServiceTotals increments;
-    std::size_t host_count = 0;  ///< Those that have measured the whole second.
+    /// Those of which an instance has measured the whole second. A standby has no samples.
+    std::set<TerminalHostId> hosts;
   };
 
   void add_sample(NodeAddress host, const wire::ServiceSample& sample);

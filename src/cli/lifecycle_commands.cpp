@@ -228,7 +228,7 @@ ExitStatus run_up(const UpArguments& arguments) {
                       arguments.state_directory.string()));
     }
     if (!arguments.join_address.empty()) wait_for_layout(client, /*needs_registry=*/false);
-    client.wait_for([&] { return find_service_blocker(cluster = client.query_cluster()); });
+    client.wait_for([&] { return find_network_blocker(cluster = client.query_cluster()); });
     print_status(arguments, cluster);
   }
   return ExitStatus::promises_kept;

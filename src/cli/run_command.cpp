@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "checker/check_directories.hpp"
+#include "checker/reports/report_digest.hpp"
 #include "cli/commands.hpp"
 #include "cli/launch_options.hpp"
 #include "cli/run_defaults.hpp"
@@ -61,6 +62,7 @@ nlohmann::ordered_json describe_verdict(const std::filesystem::path& directory,
   nlohmann::ordered_json verdict = {{"result", "not_checked"},
                                     {"directory", std::filesystem::absolute(directory).string()},
                                     {"invalid_reasons", summary.invalid_reasons},
+                                    {"warnings", nlohmann::ordered_json::array()},
                                     {"violations", nlohmann::ordered_json::object()},
                                     {"min_rate_availability", nullptr}};
   const std::filesystem::path path = OutputDirectory(directory).get_json_report_path();
@@ -71,6 +73,7 @@ nlohmann::ordered_json describe_verdict(const std::filesystem::path& directory,
                                                              : "invalid";
   for (const char* key : {"invalid_reasons", "violations", "min_rate_availability"})
     verdict[key] = report.at(key);
+  verdict["warnings"] = checker::make_digest(report).warnings;
   return verdict;
 }
 

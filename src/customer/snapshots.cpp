@@ -1,8 +1,7 @@
 #include "customer/snapshots.hpp"
 
-#include <boost/algorithm/string/predicate.hpp>
-
 #include "customer/bookings.hpp"
+#include "customer/case_folding.hpp"
 #include "customer/terminal_states.hpp"
 #include "customer/transitions.hpp"
 #include "customer/wire_terms.hpp"
@@ -94,7 +93,7 @@ void add_live_state(const wire::UserSnapshot& live, wire::UserSnapshot& snapshot
 
 bool matches_filters(const wire::UserSnapshot& snapshot, const wire::TerminalListing& listing) {
   const auto contains_search = [&](const std::string& label) {
-    return boost::icontains(label, listing.search(), std::locale::classic());
+    return contains_ignoring_case(label, listing.search());
   };
   return (listing.fleet().empty() || listing.fleet() == snapshot.fleet()) &&
          (contains_search(snapshot.name()) || contains_search(snapshot.fleet())) &&

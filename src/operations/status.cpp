@@ -120,7 +120,7 @@ std::string render_registry(const Json& registry) {
 
 }  // namespace
 
-std::optional<std::string> find_service_blocker(const ClusterState& cluster) {
+std::optional<std::string> find_network_blocker(const ClusterState& cluster) {
   const Nodes gateways = filter_nodes(cluster.nodes, [](const NodeState& node) {
     return node.get_address().role == Role::gateway && node.has_answered;
   });
@@ -150,6 +150,19 @@ std::optional<std::string> find_service_blocker(const ClusterState& cluster) {
   if (sum_metric(cluster.nodes, "admitted_users") > 0 && sum_metric(serving, "links") == 0) {
     return "no admitted user has a link to an access node that reaches a gateway";
   }
+  return std::nullopt;
+}
+
+std::optional<std::string> find_service_blocker(const ClusterState& cluster) {
+  if (std::optional<std::string> blocker = find_network_blocker(cluster)) return blocker;
+  if (std::ranges::all_of(filter_nodes(cluster.nodes, Role::terminal_host),
+                          &NodeState::has_answered))
+    return std::nullopt;
+  const UserCounts users = count_users(cluster);
+  if (users.admitted > 0 && users.unknown == users.admitted)
+    return "no terminal host with admitted users answers";
+  if (users.minimums > 0 && users.minimums_unknown == users.minimums)
+    return "no terminal host with minimums answers";
   return std::nullopt;
 }
 

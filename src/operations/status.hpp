@@ -6,6 +6,8 @@
 
 namespace skylease::operations {
 
+/// Returns why the cluster cannot serve the terminal hosts that run, or nothing if it can.
+std::optional<std::string> find_network_blocker(const ClusterState& cluster);
 /// Returns why the cluster does not serve, or nothing if it does.
 std::optional<std::string> find_service_blocker(const ClusterState& cluster);
 

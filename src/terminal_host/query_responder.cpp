@@ -60,7 +60,6 @@ void QueryResponder::handle_timer() {
   const Time now = context_.get_time();
   answer_waiting_queries();
   watcher_.sample_users(now);
-  service_history_.sample_meter(terminals_.get_service_meter(), now);
 }
 
 wire::HostAnswer QueryResponder::answer_query(const wire::HostQuery& query) {

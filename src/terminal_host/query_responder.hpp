@@ -30,6 +30,7 @@ class QueryResponder {
   void answer_waiting_queries();
   auto take_waiting_queries() { return std::exchange(waiting_queries_, {}); }
   void handle_timer();
+  ServiceHistory& get_service_history() { return service_history_; }
 
  private:
   bool is_valid(const wire::HostQuery& query) const;

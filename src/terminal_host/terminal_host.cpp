@@ -6,6 +6,7 @@
 
 #include "core/outside_datagrams.hpp"
 #include "terminal/terminal_group.hpp"
+#include "terminal_host/grant_auditor.hpp"
 #include "terminal_host/load_generator.hpp"
 #include "terminal_host/outside_relay.hpp"
 #include "terminal_host/query_responder.hpp"
@@ -95,6 +96,15 @@ struct TerminalHost::Components {
     for (std::uint32_t index = 0; index < range.user_count; ++index) visit(range.get_user(index));
   }
 
+  /// Call before each event that can renew or review a grant.
+  void measure_service() {
+    if (catch_up_start) return;
+    const Time now = context.get_time();
+    terminal_host::ServiceHistory& history = responder.get_service_history();
+    history.add_lost_epochs(auditor.count_lost_epochs(get_epoch(now)));
+    history.sample_meter(terminals.get_service_meter(), now);
+  }
+
   const Network& network;
   NodeContext& context;
   World world;  ///< A copy, to which `external_terminals` adds positions.
@@ -112,6 +122,7 @@ struct TerminalHost::Components {
   terminal_host::TerminalLister lister;
   terminal_host::QueryResponder responder;
   terminal_host::UsageMeter meter;
+  terminal_host::GrantAuditor auditor{terminals, users.get_user(0)};
   std::optional<terminal_host::OutsideRelay> relay;  ///< Only while an enrolled host serves.
   std::optional<Time> catch_up_start;                ///< Set while the radios are off.
   Time next_cleanup_time = context.get_time();
@@ -166,6 +177,7 @@ void TerminalHost::handle_message(const Envelope& envelope, std::string_view pay
   } else if (instance_->assignments.filter_message(envelope.source, payload)) {
     if (components_->relay)
       components_->relay->forward_downlink(to_id<AccessNodeId>(envelope.source.index), payload);
+    components_->measure_service();
     components_->terminals.handle_message(envelope, payload);
   } else {
     follow_assignment();
@@ -242,6 +254,9 @@ void TerminalHost::start_terminals(Assignment assignment, Time process_start, Ti
   host.generator.assume_earlier_requests();
   host.external_terminals.start_terminals(process_start, /*is_takeover=*/assignment > 0);
   host.meter.start_tenure(assignment, downtime_start);
+  host.responder.get_service_history().add_downtime(
+      static_cast<std::uint64_t>(host.terminals.get_metrics().at("min_rate_users")) *
+      ((host.context.get_time() - downtime_start) / epoch_duration));
   update_relay();
 }
 
@@ -290,6 +305,7 @@ void TerminalHost::handle_timer() {
   Components& host = *components_;
   resume_if_due();
   instance_->assignments.handle_timer();
+  host.measure_service();
   if (!host.catch_up_start) {
     if (instance_->initial_world) host.terminals.advance_report_version();
     host.generator.handle_timer();
@@ -345,6 +361,9 @@ void TerminalHost::handle_stop() {
 
 Metrics TerminalHost::get_metrics() const {
   Metrics metrics = components_->terminals.get_metrics();
+  double& served_count = metrics["min_rate_users_served"];
+  served_count -=
+      std::min(served_count, static_cast<double>(components_->auditor.get_unserved_count()));
   metrics["catching_up"] = components_->catch_up_start && instance_->assignment;
   if (components_->relay) components_->relay->add_metrics(metrics);
   if (instance_->initial_world) {

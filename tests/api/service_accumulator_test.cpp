@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "core/host_instances.hpp"
+
 namespace skylease::api {
 namespace {
 
@@ -53,6 +55,15 @@ TEST_F(ServiceAccumulatorTest, ARestartKeepsWhatWasReadAndALateAnswerAddsNothing
   add_samples(make_samples(1, 0, 0, 2), 6);
   EXPECT_EQ(timeline.totals.unserved_user_epochs, 10);
   EXPECT_EQ(timeline.totals.restore_counts[0], 10);
+}
+
+TEST_F(ServiceAccumulatorTest, OneInstanceOfEachHostCompletesASecond) {
+  const NodeAddress standby = get_instance_address(TerminalHostId{0}, 1);
+  const std::vector hosts = {make_samples(0, 0, 0, 1), make_samples(standby.index, 2, 2, 4)};
+  accumulator.add_samples(hosts, Time(1s));
+  timeline = accumulator.add_samples(std::vector{HostSamples{hosts[0].host}, hosts[1]}, Time(4s));
+  for (const int end_s : {1, 2, 3, 4})
+    EXPECT_EQ(timeline.seconds.at(end_s).is_complete, end_s != 2);
 }
 
 TEST_F(ServiceAccumulatorTest, DiscardedSamplesCountOnlyInTheTotals) {

@@ -84,6 +84,15 @@ TEST_F(OutputTest, NamesStayTextInHtml) {
   EXPECT_THAT(html, HasSubstr("FAILED: 1 of the 5 promises broken"));
 }
 
+TEST_F(OutputTest, PopulationWithoutMinimumsHasNoAvailabilityInHtml) {
+  const RecordedRun run = record_run();
+  const RunContext context = run.make_context();
+  Findings findings = analyze_run(context, Threading::single_thread);
+  findings.service.populations[0] = {};
+  EXPECT_THAT(render_html(context, findings, make_digest(make_report(context, findings))),
+              HasSubstr("<td>0</td><td>n/a</td>"));
+}
+
 TEST_F(OutputTest, ExplanationFollowsTheInstantsOfAdmissionAndRelease) {
   add_event(2, 5050ms, AdmissionEvent::released, 2);
   const Recording recording{record_run()};

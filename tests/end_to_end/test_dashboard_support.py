@@ -21,6 +21,13 @@ const {data} = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.h
 return data.filter((red, index) => index % 4 === 0 && red === 0xf2 && data[index + 1] === 0xb8 &&
   data[index + 2] === 0x4b).length;
 """
+UNCOVERED_POPULATION = """
+[[populations]]
+name = "pole"
+count = 20
+arrival_s = [0, 0.5]
+area = { lat_deg = 89, lon_deg = 0, radius_km = 10 }
+"""
 
 
 def search_customers(page, text):
@@ -104,6 +111,39 @@ def test_fleet_token_shows_only_its_customers(dashboard):  # noqa: F811
     assert not [entry for entry in page.get_log("browser") if "403" in entry["message"]]
 
 
+def test_search_finds_an_exact_name_and_ignores_case(dashboard):  # noqa: F811
+    page, _, client = dashboard
+    client.create_terminals(
+        [{"lat_deg": 0, "lon_deg": 11, "name": f"Nord {index}"} for index in range(150)])
+    for name in "Nord", "Ølfisk":
+        client.create_terminal(0, 11, name=name)
+    search_customers(page, "Nord")
+    wait_for_text(page, "customers", "^Nord inactive")
+    search_customers(page, "øl")
+    wait_for_text(page, "customers", "^Ølfisk inactive")
+
+
+def test_customers_are_listed_without_the_registry(dashboard):  # noqa: F811
+    page, _, client = dashboard
+    client.create_terminal(0, 11, name="Borealis")
+    client.inject_fault("kill", "registry:*", None)
+    wait_for_text(page, "health", "the registry has no leader")
+    search_customers(page, "bore")
+    wait_for_text(page, "customers-summary", "^1 customer, possibly outdated$")
+
+
+def test_read_only_token_gets_no_fault_controls(dashboard):  # noqa: F811
+    page, cluster, _ = dashboard
+    assert page.find_element(By.ID, "fault-form").is_displayed()
+    url = json.loads((cluster.directory / "api.json").read_text())["url"]
+    page.get("about:blank")
+    page.get(f"{url}/#token={(cluster.directory / 'api.read-token').read_text().strip()}")
+    wait_for_text(page, "connection", "^Live$")
+    assert page.find_element(By.ID, "faults-title").is_displayed()
+    for element_id in "fault-form", "fault-buttons", "fault-duration":
+        assert not page.find_element(By.ID, element_id).is_displayed()
+
+
 def test_customer_of_a_lost_machine_is_found_with_its_outage(browser, machines):  # noqa: F811
     edge, victim = machines["edge"], machines["victim"]
     terminal = edge.connect_client().get_terminal(create_customers(edge)[0])
@@ -118,6 +158,7 @@ def test_customer_of_a_lost_machine_is_found_with_its_outage(browser, machines):
     wait_for_text(browser, "outages", r"the platform was down \(platform_down\)")
     wait_for_text(browser, "customer-state", r"rate [1-9].* · min 128 kbit/s")
     wait_for_text(browser, "health", r"hosts down \(victim\)")
+    wait_for_text(browser, "availability-summary", r"^Worst second ≥ \d\d?\.")
     browser.get("about:blank")
 
 
@@ -125,6 +166,7 @@ def test_customer_of_a_lost_machine_is_found_with_its_outage(browser, machines):
 def test_finished_run_shows_its_verdict(browser, program, tmp_path, is_interrupted):  # noqa: F811
     output = tmp_path / "out"
     scenario = write_scenario(tmp_path, duration_s=300 if is_interrupted else 12)
+    scenario.write_text(scenario.read_text() + UNCOVERED_POPULATION)
     with subprocess.Popen([program, "run", scenario, "--output", output]) as process:
         try:
             wait_until((output / "api.json").exists)
@@ -136,7 +178,8 @@ def test_finished_run_shows_its_verdict(browser, program, tmp_path, is_interrupt
     # A loaded machine can break a promise.
     result = {0: "PASS", 1: "FAIL", 3: "INVALID"}[status]
     wait_for_text(browser, "verdict", "^The run was not checked.*interrupted" if is_interrupted
-                  else rf"^{result}.*minimum-rate availability [\d.]+% · results in {output}$")
+                  else rf"^{result}.*users had no usable access node.*"
+                       rf"minimum-rate availability [\d.]+% · results in {output}$")
     wait_for_text(browser, "connection", "^Finished$")
     assert not browser.find_element(By.ID, "connection-help").is_displayed()
     browser.get("about:blank")

@@ -96,10 +96,12 @@ std::string render_populations(const RunContext& context, const ServiceMeasures&
   for (std::size_t index = 0; index < service.populations.size(); ++index) {
     const PopulationMeasures& measures = service.populations[index];
     html += render_row(
-        "td", {context.world.get_populations()[index].spec.name, fmt::to_string(measures.requested),
-               fmt::to_string(measures.admitted), fmt::to_string(measures.admitted_minimums),
-               fmt::to_string(measures.unprotected),
-               fmt::format("{:.5f}%", 100 * measures.get_availability())});
+        "td",
+        {context.world.get_populations()[index].spec.name, fmt::to_string(measures.requested),
+         fmt::to_string(measures.admitted), fmt::to_string(measures.admitted_minimums),
+         fmt::to_string(measures.unprotected),
+         measures.admitted_minimums > 0 ? fmt::format("{:.5f}%", 100 * measures.get_availability())
+                                        : "n/a"});
   }
   return html + "</table>\n";
 }

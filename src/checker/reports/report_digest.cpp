@@ -321,13 +321,14 @@ ReportDigest make_digest(const Report& report) {
     digest.conclusion = "PASSED: all 5 promises kept";
   }
   if (const std::string gap = format_dominant_coverage_gap(report); !gap.empty()) {
-    digest.conclusion += "; " + gap;
+    digest.warnings.push_back(gap);
   }
   if (!hosts.empty()) {
-    digest.conclusion +=
-        fmt::format("; not checked: the users of terminal hosts {}, which have no history",
-                    fmt::join(hosts, ", "));
+    digest.warnings.push_back(
+        fmt::format("not checked: the users of terminal hosts {}, which have no history",
+                    fmt::join(hosts, ", ")));
   }
+  for (const std::string& warning : digest.warnings) digest.conclusion += "; " + warning;
   return digest;
 }
 

@@ -21,6 +21,7 @@ struct ReportDigest {
   ExitStatus exit_status = ExitStatus::promises_kept;
   std::string title;
   std::string conclusion;
+  std::vector<std::string> warnings;  ///< `conclusion` ends with them.
   std::vector<std::string> invalid_reasons;
   std::vector<std::string> recording_gaps;  ///< Only in the verdict on all windows.
   std::vector<PromiseVerdict> promises;
