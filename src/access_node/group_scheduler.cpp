@@ -111,9 +111,9 @@ std::vector<GroupGrant> GroupScheduler::take_grants(std::span<const GrantChange>
   std::vector<GroupGrant> grants;
   visit_prefetched(placement, turns, &Turn::user, [&](const Turn& turn) {
     const std::optional<RegionId> region = placement.find_standby_region(turn.user);
-    if (!region) return;
+    // The claim of the standby can still wait for this map.
     reschedule_turn(
-        turn, !std::ranges::binary_search(changes, turn.user, {}, &GrantChange::user) &&
+        turn, region && !std::ranges::binary_search(changes, turn.user, {}, &GrantChange::user) &&
                   beams[turn.beam]->try_grant(self_.network.get_terminal_host(turn.user), *region,
                                               turn.user, turn.beam, turn.is_repeat, grants));
   });

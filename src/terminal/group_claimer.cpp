@@ -12,7 +12,8 @@ namespace {
 /// Both turns lie within this many epochs of a request, unless they wait for units.
 constexpr Epoch turn_horizon_epochs = 3 + grant_confirmation_epochs;
 
-bool is_renewing(const NodeState& node) { return node.is_announcing() && !node.is_suspected(); }
+/// True if the node serves, and any missing map is not overdue by enough to count as a silence.
+bool is_running(const NodeState& node) { return node.is_serving() && !node.has_caused_recoveries; }
 
 }  // namespace
 
@@ -27,24 +28,31 @@ std::optional<BeamIndex> GroupClaimer::find_lasting_beam(UserId user, AccessNode
   return std::nullopt;
 }
 
-bool GroupClaimer::try_request_turns(const Terminal& terminal) {
+void GroupClaimer::queue_request(UserId user, AccessNodeId node, BeamIndex beam) {
+  if (requests_.empty()) next_flush_ = get_next_uplink_instant(clock_.get_time() - 1us);
+  requests_[node][beam].push_back(user);
+  ++request_count_;
+  charge_work(Work::group_member);
+}
+
+bool GroupClaimer::try_request_turns(const Terminal& terminal, unsigned attempt) {
   // Users start at different links, to spread the turns over the nodes.
-  for (std::size_t offset = 0; offset < terminal.links.size(); ++offset) {
-    const Link& link = terminal.links[(to_index(terminal.user) + offset) % terminal.links.size()];
-    if (!link.held || link.has_units() || !is_renewing(nodes_.get_node(link.node))) continue;
-    const std::optional<BeamIndex> beam = find_lasting_beam(terminal.user, link.node);
-    if (!beam) continue;
-    if (requests_.empty()) next_flush_ = get_next_uplink_instant(clock_.get_time() - 1us);
-    requests_[link.node][*beam].push_back(terminal.user);
-    ++request_count_;
-    charge_work(Work::group_member);
-    return true;
+  const std::size_t first_index = to_index(terminal.user) + attempt;
+  for (const auto is_eligible : {is_renewing, is_running}) {
+    for (std::size_t offset = 0; offset < terminal.links.size(); ++offset) {
+      const Link& link = terminal.links[(first_index + offset) % terminal.links.size()];
+      if (!link.held || link.has_units() || !is_eligible(nodes_.get_node(link.node))) continue;
+      const std::optional<BeamIndex> beam = find_lasting_beam(terminal.user, link.node);
+      if (!beam) continue;
+      queue_request(terminal.user, link.node, *beam);
+      return true;
+    }
   }
   return false;
 }
 
 void GroupClaimer::flush_requests() {
-  if (clock_.get_time() < next_flush_) return;
+  if (requests_.empty() || clock_.get_time() < next_flush_) return;
   for (auto& [node, beams] : std::exchange(requests_, {})) {
     wire::Message message;
     std::size_t byte_count = 0;
@@ -72,27 +80,22 @@ void GroupClaimer::add_grant(GroupGrant grant) {
   grants_[grant.first_row.version].grants.push_back(std::move(grant));
 }
 
-void GroupClaimer::record_turns(const std::function<void(Terminal&)>& on_working_turn) {
-  if (grants_.empty()) return;
-  const Time slice_end = clock_.read_precise_time() + max_slice_duration;
+bool GroupClaimer::record_turns(Time slice_end, const TurnCallback& on_turn) {
   const Epoch epoch = clock_.get_current_epoch();
   for (auto entry = grants_.begin(); entry != grants_.end() && entry->first <= epoch;) {
     auto& [grants, recorded_count] = entry->second;
     while (recorded_count < grants.size()) {
-      if (clock_.read_precise_time() >= slice_end) return;
-      record_grant(grants[recorded_count++], on_working_turn);
+      if (clock_.read_precise_time() >= slice_end) return false;
+      record_grant(grants[recorded_count++], on_turn);
     }
     entry = entry->first < epoch ? grants_.erase(entry) : std::next(entry);
   }
+  return true;
 }
 
-void GroupClaimer::record_grant(const GroupGrant& grant,
-                                const std::function<void(Terminal&)>& on_working_turn) {
+void GroupClaimer::record_grant(const GroupGrant& grant, const TurnCallback& on_turn) {
   charge_work(Work::group_member, grant.users.size());
   GrantRecord row = grant.first_row;
-  const Epoch epoch = clock_.get_current_epoch();
-  // An older turn can precede the drop that a terminal now recovers from.
-  const bool can_work = row.version + 1 >= epoch && is_renewing(nodes_.get_node(row.access_node));
   terminals_.visit_terminals(grant.users, [&](Terminal& terminal) {
     const Link* link = terminal.find_link(row.access_node);
     row.user = terminal.user;
@@ -100,16 +103,14 @@ void GroupClaimer::record_grant(const GroupGrant& grant,
                   link->start <= get_epoch_start(row.version);
     context_.get_history().add_record(row);
     ++row.units.first_unit;
-    if (row.adopted && can_work &&
-        radio_.get_cqi(row.user, row.access_node, to_beam_mask(row.beam), epoch) >= group_cqi)
-      on_working_turn(terminal);
+    on_turn(terminal, row);
   });
 }
 
 std::optional<Grant> GroupClaimer::find_turn(UserId user, AccessNodeId node) const {
   const auto entry = grants_.find(clock_.get_current_epoch());
   if (entry == grants_.end()) return std::nullopt;
-  for (const auto& [row, users] : entry->second.grants) {
+  for (const auto& [row, users, is_usable] : entry->second.grants) {
     if (row.access_node != node || !row.adopted) continue;
     const auto member = std::ranges::lower_bound(users, user);
     if (member == users.end() || *member != user) continue;

@@ -16,12 +16,20 @@ struct GroupGrant {
   /// The history row of the first user. Each further user has the next unit.
   GrantRecord first_row;
   std::vector<UserId> users;  ///< Ascending.
+  bool is_usable = false;     ///< Its map was punctual, and its node had a gateway.
 };
+
+/// True if the node's maps arrive on time, and nothing suggests that it has failed.
+inline bool is_renewing(const NodeState& node) {
+  return node.is_announcing() && !node.is_suspected();
+}
 
 /// Claims *turns* for idle terminals: one unit for one epoch on a standby link. One row of a
 /// request or map names many users, and a turn changes no link and causes no review.
 class GroupClaimer {
  public:
+  using TurnCallback = std::function<void(Terminal&, const GrantRecord&)>;
+
   GroupClaimer(const HostClock& clock, Radio& radio, TerminalTable& terminals,
                const NodeTable& nodes, const MessageSender& sender, NodeContext& context)
       : clock_(clock),
@@ -32,14 +40,15 @@ class GroupClaimer {
         context_(context) {}
 
   /// Queues a request. Returns false if the terminal holds no standby that can carry its turns.
-  bool try_request_turns(const Terminal& terminal);
+  /// Each `attempt` starts at another link.
+  bool try_request_turns(const Terminal& terminal, unsigned attempt);
   /// Sends the queued requests, once per epoch.
   void flush_requests();
   /// Keeps `grant` until its epoch has begun.
   void add_grant(GroupGrant grant);
-  /// Records the turns whose epoch has begun, for the time of one slice. Calls `on_working_turn`
-  /// for each that works.
-  void record_turns(const std::function<void(Terminal&)>& on_working_turn);
+  /// Records the turns whose epoch has begun, and calls `on_turn` for each. Returns false if some
+  /// remain at `slice_end`.
+  bool record_turns(Time slice_end, const TurnCallback& on_turn);
   /// Returns the turn that `user` has on `node` in the current epoch.
   std::optional<Grant> find_turn(UserId user, AccessNodeId node) const;
   std::uint64_t get_request_count() const { return request_count_; }
@@ -51,7 +60,8 @@ class GroupClaimer {
   };
 
   std::optional<BeamIndex> find_lasting_beam(UserId user, AccessNodeId node) const;
-  void record_grant(const GroupGrant& grant, const std::function<void(Terminal&)>& on_working_turn);
+  void queue_request(UserId user, AccessNodeId node, BeamIndex beam);
+  void record_grant(const GroupGrant& grant, const TurnCallback& on_turn);
 
   const HostClock& clock_;
   Radio& radio_;

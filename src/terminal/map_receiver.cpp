@@ -162,7 +162,7 @@ void MapReceiver::handle_timeout(Session& session) {
   if (!node.is_serving()) {
     close_session(session.node);
   } else if (session.timeout_extended) {
-    interrupt_service(node, LinkEndReason::map_timeout);
+    interrupt_service(session, LinkEndReason::map_timeout);
   } else {
     handle_silence(session);
   }
@@ -171,17 +171,17 @@ void MapReceiver::handle_timeout(Session& session) {
 void MapReceiver::handle_silence(Session& session) {
   NodeState& node = nodes_.get_node(session.node);
   if (!node.is_serving() || session.timeout_extended) return;
-  if (!keeps_links(node)) return interrupt_service(node, LinkEndReason::map_timeout);
+  if (!keeps_links(node)) return interrupt_service(session, LinkEndReason::map_timeout);
   session.timeout_extended = true;
   session.previous_silence_time = node.silence_time;
   node.has_caused_recoveries = true;
-  recoveries_.add_users(node);
+  recoveries_.add_users(node, session.expected_lateness);
   links_.recover_removed_links(node);
 }
 
 void MapReceiver::handle_overdue_gateway(Session& session) {
   NodeState& node = nodes_.get_node(session.node);
-  if (!congestion_.expects_lateness(node)) return start_recoveries(node);
+  if (!congestion_.expects_lateness(node)) return start_recoveries(session);
   session.unserved_epochs = gateway_overdue_epochs;
   handle_silence(session);
 }
@@ -212,19 +212,50 @@ void MapReceiver::note_false_alarm(Session& session) {
   }
 }
 
-void MapReceiver::interrupt_service(NodeState& node, LinkEndReason reason) {
+void MapReceiver::interrupt_service(Session& session, LinkEndReason reason) {
+  NodeState& node = nodes_.get_node(session.node);
   if (!node.is_serving()) return;
   node.end_reason = reason;
   links_.recover_removed_links(node);
   node.failure_time = clock_.get_time();
   for (const UserId user : node.users_with_units) reviews_.request_review(user, Priority::urgent);
   links_.review_active_users(node);
-  start_recoveries(node);
+  start_recoveries(session);
 }
 
-void MapReceiver::start_recoveries(NodeState& node) {
-  node.interruption_time = last_interruption_time_ = clock_.get_time();
+// The node can have restarted and failed again since the last recoveries, without sending a map.
+void MapReceiver::end_kept_links(Session& session) {
+  NodeState& node = nodes_.get_node(session.node);
+  session.link_end_time = infinite_time;
+  node.interruption_time = clock_.get_time();
+  recoveries_.add_interrupted_users(node, /*is_delayed=*/true);
+  drop_links(node);
+}
+
+void MapReceiver::drop_links(const NodeState& node) {
+  const auto is_waiting = [&](const Link& link) {
+    return !link.held && nodes_.get_node(link.node).is_serving();
+  };
+  terminals_.visit_terminals(node.users, [&](Terminal& terminal) {
+    links_.drop_unusable_links(terminal);
+    if (terminal.recovery_epoch) reviews_.request_review(terminal.user, Priority::urgent);
+    if (std::ranges::any_of(terminal.links, is_waiting))
+      reviews_.request_review(terminal.user, Priority::routine);
+    reviews_.schedule_link_check(terminal, clock_.get_time());
+  });
+}
+
+void MapReceiver::start_recoveries(Session& session) {
+  NodeState& node = nodes_.get_node(session.node);
+  node.interruption_time = clock_.get_time();
   node.has_caused_recoveries = true;
+  if (recoveries_.starts_mass_recovery(node)) {
+    if (!node.is_serving() && session.timeout_extended) return end_kept_links(session);
+    if (!node.is_serving())
+      session.link_end_time = clock_.get_time() + extended_map_timeout - map_timeout;
+    return recoveries_.add_interrupted_users(node, /*is_delayed=*/false);
+  }
+  last_interruption_time_ = clock_.get_time();
   next_recovery_ = std::max(next_recovery_, clock_.get_time());
   for (const UserId user : node.users) {
     reviews_.schedule_review(user, next_recovery_);
@@ -252,10 +283,7 @@ void MapReceiver::close_session(AccessNodeId node_id) {
     if (!node.users.empty()) node.failure_time = clock_.get_time();
   }
   node.has_session = false;
-  terminals_.visit_terminals(node.users, [&](Terminal& terminal) {
-    links_.drop_unusable_links(terminal);
-    if (terminal.recovery_epoch) reviews_.request_review(terminal.user, Priority::urgent);
-  });
+  drop_links(node);
   node = {.failure_time = node.failure_time};
 }
 
@@ -268,7 +296,7 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
   if (!is_regression && map.epoch() > session.last_epoch)
     node.contact_time = header.sent - map.interruption_age_ms() * 1ms;
   if (!is_regression && map.no_gateway() && !congestion_.is_congested()) {
-    interrupt_service(node, LinkEndReason::no_gateway);
+    interrupt_service(session, LinkEndReason::no_gateway);
   }
   // The stream loses no map, so a node that skips an epoch did not run.
   const Epoch skipped_epochs = map.epoch() - (session.last_epoch + 1 + map.withheld_map_count());
@@ -328,6 +356,7 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
 }
 
 void MapReceiver::apply_group_grants(const MapHeader& header, MapPart& part, bool is_regression) {
+  const bool is_punctual = !is_regression && clock_.get_time() <= get_epoch_start(header.epoch);
   for (int index = 0; index < part.map.group_grants_size(); ++index) {
     const wire::GroupGrant& row = part.map.group_grants(index);
     const auto region = to_id<RegionId>(row.region());
@@ -344,8 +373,9 @@ void MapReceiver::apply_group_grants(const MapHeader& header, MapPart& part, boo
           .region = region,
           .beam = static_cast<BeamIndex>(row.group().beam()),
           .origin = GrantOrigin::restore,
-          .adopted = !is_regression && clock_.get_time() <= get_epoch_start(header.epoch)},
-         std::move(part.group_users[index])});
+          .adopted = is_punctual},
+         std::move(part.group_users[index]),
+         is_punctual && !part.map.gateway_overdue()});
   }
 }
 
@@ -376,11 +406,13 @@ void MapReceiver::resume_service(Session& session, const MapHeader& header) {
   const bool has_returned =
       session.first_epoch == header.epoch && node.failure_time != initial_time;
   if (node.has_caused_recoveries || has_returned) node.resumption_time = clock_.get_time();
+  if (node.has_caused_recoveries) recoveries_.resume_users(node);
   const bool was_silent = std::exchange(node.has_caused_recoveries, false) || node.map_overdue;
   if (was_silent) note_false_alarm(session);
   end_silence(session);
   session.expected_lateness = congestion_.expects_lateness(node);
   node.end_reason = LinkEndReason::none;
+  session.link_end_time = infinite_time;
   terminals_.visit_terminals(std::exchange(node.waiting_users, {}), [&](Terminal& terminal) {
     links_.adopt_waiting_link(terminal, header.node);
   });
@@ -495,14 +527,16 @@ Time MapReceiver::get_timeout_deadline(const Session& session) const {
 }
 
 void MapReceiver::update_next_deadline(const Session& session) {
-  next_deadline_ = std::min({next_deadline_, get_overdue_deadline(session),
-                             get_repeat_deadline(session), get_timeout_deadline(session)});
+  next_deadline_ =
+      std::min({next_deadline_, get_overdue_deadline(session), get_repeat_deadline(session),
+                get_timeout_deadline(session), session.link_end_time});
 }
 
 void MapReceiver::check_deadlines(Session& session) {
   NodeState& node = nodes_.get_node(session.node);
   if (get_timeout_deadline(session) <= clock_.get_time()) handle_timeout(session);
   if (!node.has_session) return;
+  if (session.link_end_time <= clock_.get_time()) end_kept_links(session);
   if (get_overdue_deadline(session) <= clock_.get_time())
     set_alerts(session.node, true, node.probe_missed);
   if (get_repeat_deadline(session) <= clock_.get_time()) {
@@ -514,7 +548,8 @@ void MapReceiver::check_deadlines(Session& session) {
 
 Time MapReceiver::get_next_timer() const {
   if (!alerted_nodes_.empty()) return clock_.get_time();
-  return std::min(next_acknowledgement_, std::max(next_deadline_, detection_start_));
+  return std::min({next_acknowledgement_, std::max(next_deadline_, detection_start_),
+                   recoveries_.get_next_timer()});
 }
 
 void MapReceiver::check_sessions() {

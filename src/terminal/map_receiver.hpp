@@ -66,6 +66,8 @@ class MapReceiver {
     bool expected_lateness = false;  ///< At the last usable map.
     Epoch unserved_epochs = 0;       ///< Since that map, as far as later maps prove it.
     Time previous_silence_time = initial_time;
+    /// The node does not serve, and the links that no review has ended are kept until then.
+    Time link_end_time = infinite_time;
     TokenBucket false_alarms{default_load_limits.false_alarms_per_node};
     Time last_repeat_request = initial_time;
     Time acknowledgement_time = infinite_time;  ///< In input time.
@@ -92,14 +94,16 @@ class MapReceiver {
   bool is_expired(Epoch epoch) const;
   OverdueNodes count_overdue_nodes() const;
   bool keeps_links(const NodeState& node) const;
-  void start_recoveries(NodeState& node);
+  void start_recoveries(Session& session);
+  void end_kept_links(Session& session);
+  void drop_links(const NodeState& node);
   void recover_unreviewed_users();
   void handle_silence(Session& session);
   void handle_overdue_gateway(Session& session);
   void end_silence(Session& session);
   void note_false_alarm(Session& session);
   void handle_timeout(Session& session);
-  void interrupt_service(NodeState& node, LinkEndReason reason);
+  void interrupt_service(Session& session, LinkEndReason reason);
   void close_session(AccessNodeId node_id);
   void apply_part(Session& session, MapPart part);
   void apply_group_grants(const MapHeader& header, MapPart& part, bool is_regression);

@@ -8,9 +8,22 @@
 
 namespace skylease::terminal {
 
-void RecoveryQueue::add_users(NodeState& node) {
+static_assert(2 * turn_timeout <= recovery_sweep_duration);
+
+bool RecoveryQueue::starts_mass_recovery(const NodeState& node) {
+  if (std::ssize(node.users) > congestion_.get_limits().loss_reports.capacity) note_mass_recovery();
+  return is_mass_recovery();
+}
+
+void RecoveryQueue::add_interrupted_users(const NodeState& node, bool is_delayed) {
+  for (const UserId user : node.users) defer_recovery(user, Deferral::definite, is_delayed);
+}
+
+void RecoveryQueue::add_users(NodeState& node, bool is_delayed) {
   node.silence_time = clock_.get_time();
-  for (const UserId user : node.users) defer_recovery(user, Deferral::tentative);
+  const bool is_mass = starts_mass_recovery(node);
+  for (const UserId user : node.users)
+    defer_recovery(user, Deferral::tentative, is_delayed && is_mass);
   terminals_.visit_terminals(node.users_with_units,
                              [&](Terminal& terminal) { try_recovery(terminal); });
 }
@@ -60,17 +73,17 @@ bool RecoveryQueue::try_cancel_deferral(const Terminal& terminal) {
     return false;
   }
   clear_deferral(terminal.user);
+  if (!terminal.recovery_epoch) turns_.remove_user(terminal.user);
   return true;
 }
 
-bool RecoveryQueue::report_lost_links(Terminal& terminal) {
+void RecoveryQueue::report_lost_links(Terminal& terminal) {
   const auto is_still_lost = [&](const LostNode& lost) {
     return !nodes_.get_node(lost.node).is_announcing() ||
            !radio_.has_signal(terminal.user, lost.node, clock_.get_current_epoch());
   };
-  if (std::ranges::none_of(terminal.lost_nodes, is_still_lost)) return false;
-  terminal.mark_changed(Priority::urgent);
-  return true;
+  if (std::ranges::any_of(terminal.lost_nodes, is_still_lost))
+    terminal.mark_changed(Priority::urgent);
 }
 
 void RecoveryQueue::try_recovery(Terminal& terminal) {
@@ -84,104 +97,79 @@ void RecoveryQueue::try_recovery(Terminal& terminal) {
   reviews_.request_review(terminal.user, Priority::urgent);
 }
 
-bool RecoveryQueue::try_request_turn(Terminal& terminal) {
-  UserState& state = get_state(terminal.user);
-  if (!terminal.is_admitted() || terminal.get_required_rate_bps() > 0)
-    state.phase = TurnPhase::failed;
-  if (state.phase != TurnPhase::untried || !groups_.try_request_turns(terminal)) return false;
-  state.phase = TurnPhase::requested;
-  turn_timeouts_.emplace_back(clock_.get_running_time() + turn_timeout, terminal.user);
-  if (report_lost_links(terminal)) reviews_.request_review(terminal.user, Priority::routine);
-  return true;
+bool RecoveryQueue::has_working_grant(const Terminal& terminal) const {
+  const Epoch epoch = clock_.get_current_epoch();
+  return std::ranges::any_of(terminal.links, [&](const Link& link) {
+    if (!link.held || !link.has_units() || link.grant.origin == GrantOrigin::protection)
+      return false;
+    const NodeState& node = nodes_.get_node(link.node);
+    return is_renewing(node) && link.start_epoch <= epoch &&
+           epoch < nodes_.get_expiry_epoch(link) &&
+           (node.lapses.empty() || node.lapses.back().start_epoch <= epoch) &&
+           radio_.get_cqi(terminal.user, link.node, to_beam_mask(link.grant.beam), epoch) >=
+               link.grant.cqi;
+  });
 }
 
-void RecoveryQueue::handle_group_grant(GroupGrant grant) {
-  for (const UserId user : grant.users) {
-    TurnPhase& phase = get_state(user).phase;
-    if (phase == TurnPhase::requested) phase = TurnPhase::granted;
+bool RecoveryQueue::needs_turn(Terminal& terminal) {
+  const bool is_deferred = get_state(terminal.user).deferral != Deferral::none;
+  if (is_deferred ? try_cancel_deferral(terminal)
+                  : !terminal.recovery_epoch || terminal.had_recovery_grant)
+    return false;
+  if (is_mass_recovery() && has_working_grant(terminal)) {
+    if (is_deferred) terminal.recovery_time = clock_.get_time();
+    clear_deferral(terminal.user);
+    return false;
   }
-  groups_.add_grant(std::move(grant));
+  if (is_deferred && terminal.get_required_rate_bps() > 0) try_recovery(terminal);
+  return terminal.is_admitted() && terminal.admission.terms.min_rate_bps == 0;
 }
 
-void RecoveryQueue::expire_turns() {
-  const Time now = clock_.get_running_time();
-  for (; !turn_timeouts_.empty() && turn_timeouts_.front().first <= now;
-       turn_timeouts_.pop_front()) {
-    const UserId user = turn_timeouts_.front().second;
-    UserState& state = get_state(user);
-    if (state.phase == TurnPhase::granted) {
-      state.phase = TurnPhase::awaits_repeat;
-      turn_timeouts_.emplace_back(now + turn_timeout, user);
-    } else if (state.awaits_turn()) {
-      state.phase = state.phase == TurnPhase::requested ? TurnPhase::denied : TurnPhase::failed;
-      if (state.is_due) try_recovery(terminals_.get_terminal(user));
-    }
-  }
+void RecoveryQueue::handle_working_turn(Terminal& terminal) {
+  // A terminal with demand continues to claim, because a turn carries next to nothing.
+  if (terminal.demand_bps > 0) return;
+  terminal.recovery_epoch.reset();
+  terminal.recovery_time = clock_.get_time();
+  clear_deferral(terminal.user);
 }
 
-std::int64_t RecoveryQueue::Cursor::take_due_count(Time now, std::int64_t user_count) {
-  return (now - std::min(std::exchange(last_time, now), now)) * user_count / duration;
+void RecoveryQueue::handle_missed_turns(Terminal& terminal, bool is_urgent) {
+  const UserState& state = get_state(terminal.user);
+  if (state.deferral != Deferral::none && (is_urgent || state.is_due)) try_recovery(terminal);
 }
 
-void RecoveryQueue::advance_slow_cursor() {
+void RecoveryQueue::advance_cursor() {
+  const Time now = clock_.get_time();
   const std::int64_t user_count = std::ssize(states_);
-  const std::int64_t due_count = slow_cursor_.take_due_count(clock_.get_time(), user_count);
+  const std::int64_t due_count = (now - std::min(std::exchange(cursor_time_, now), now)) *
+                                 user_count / recovery_sweep_duration;
   for (std::int64_t count = 0; count < user_count && deferral_count_ > 0; ++count) {
-    if (UserState& state = states_[slow_cursor_.index]; state.deferral != Deferral::none) {
-      const bool is_early = count >= due_count;
-      if (is_early && (state.awaits_turn() || !early_recoveries_.take_tokens(clock_.get_time(), 1)))
-        break;
-      Terminal& terminal =
-          terminals_.get_terminal(terminals_.get_users().get_user(slow_cursor_.index));
-      if (state.awaits_turn() ||
-          (!is_early && !try_cancel_deferral(terminal) && try_request_turn(terminal))) {
+    const bool is_early = count >= due_count;
+    if (is_early && is_mass_recovery()) break;
+    if (UserState& state = states_[cursor_index_]; state.deferral != Deferral::none) {
+      const UserId user = terminals_.get_users().get_user(cursor_index_);
+      if (is_early && (turns_.has_request(user) || !early_recoveries_.take_tokens(now, 1))) break;
+      if (!is_early && turns_.expects_turn(user)) {
         state.is_due = true;
-      } else if (state.deferral != Deferral::none) {
-        try_recovery(terminal);
+      } else {
+        try_recovery(terminals_.get_terminal(user));
       }
     }
-    if (++slow_cursor_.index == states_.size()) slow_cursor_.index = 0;
+    if (++cursor_index_ == states_.size()) cursor_index_ = 0;
   }
-}
-
-void RecoveryQueue::request_turns() {
-  const std::int64_t user_count = std::ssize(states_);
-  // After a stall, the slow cursor keeps the deadline, so this one need not catch up.
-  const std::int64_t due_count =
-      std::min(fast_cursor_.take_due_count(clock_.get_time(), user_count),
-               2 * TimerWheel::tick_duration * user_count / turn_sweep_duration);
-  std::vector<UserId> users;
-  for (std::int64_t count = 0; count < due_count; ++count) {
-    const UserState& state = states_[fast_cursor_.index];
-    if (state.deferral != Deferral::none && state.phase == TurnPhase::untried)
-      users.push_back(terminals_.get_users().get_user(fast_cursor_.index));
-    if (++fast_cursor_.index == states_.size()) fast_cursor_.index = 0;
-  }
-  terminals_.visit_terminals(users, [&](Terminal& terminal) {
-    if (!try_cancel_deferral(terminal)) try_request_turn(terminal);
-  });
+  if (deferral_count_ == 0) cursor_time_ = infinite_time;
 }
 
 void RecoveryQueue::start_recoveries() {
-  groups_.record_turns([&](Terminal& terminal) {
-    if (!get_state(terminal.user).awaits_turn()) return;
-    terminal.recovery_time = clock_.get_time();
-    clear_deferral(terminal.user);
-  });
-  expire_turns();
-  advance_slow_cursor();
-  if (deferral_count_ > 0) {
-    request_turns();
-  } else {
-    slow_cursor_.last_time = fast_cursor_.last_time = infinite_time;
-  }
-  groups_.flush_requests();
+  advance_cursor();
+  turns_.handle_timer();
 }
 
-void RecoveryQueue::defer_recovery(UserId user, Deferral deferral) {
+void RecoveryQueue::defer_recovery(UserId user, Deferral deferral, bool is_delayed) {
   Deferral& current = get_state(user).deferral;
   deferral_count_ += current == Deferral::none;
   current = std::max(current, deferral);
+  turns_.add_user(user, is_delayed);
 }
 
 void RecoveryQueue::clear_deferral(UserId user) {
@@ -213,12 +201,12 @@ void RecoveryQueue::handle_link_end(Terminal& terminal, const Link& link, LinkEn
   const bool is_lost = reason == LinkEndReason::no_signal || reason == LinkEndReason::map_timeout ||
                        reason == LinkEndReason::no_gateway;
   if (!is_lost) {
-    // The review that the interruption has scheduled will not find this link.
-    if (is_interrupted_since(link, terminal.last_review)) request_recovery(terminal);
+    // The next review will not find this link.
+    if (has_missed_drop(terminal, link, terminal.last_review)) request_recovery(terminal);
     return;
   }
   add_lost_node(terminal, link.node);
-  if (reason == LinkEndReason::no_signal) start_recovery(terminal);
+  if (reason == LinkEndReason::no_signal && !is_mass_recovery()) start_recovery(terminal);
   if (request_recovery(terminal)) terminal.mark_changed(Priority::urgent);
   ++lost_link_count_;
 }
@@ -241,11 +229,11 @@ void RecoveryQueue::add_lost_node(Terminal& terminal, AccessNodeId node) {
   lost_nodes.push_back({node, clock_.get_time()});
 }
 
-/// Returns false if the recovery is deferred. Only an idle user's is, and only behind a congestion.
+/// Returns false if the recovery is deferred. Only an idle user's is, and only under load.
 bool RecoveryQueue::request_recovery(Terminal& terminal) {
-  const bool is_deferred =
-      terminal.get_required_rate_bps() == 0 &&
-      (congestion_.is_congested() || get_state(terminal.user).deferral != Deferral::none);
+  const bool is_deferred = terminal.get_required_rate_bps() == 0 &&
+                           (congestion_.is_congested() || is_mass_recovery() ||
+                            get_state(terminal.user).deferral != Deferral::none);
   if (is_deferred) {
     defer_recovery(terminal.user, Deferral::definite);
   } else {
@@ -254,20 +242,30 @@ bool RecoveryQueue::request_recovery(Terminal& terminal) {
   return !is_deferred;
 }
 
-bool RecoveryQueue::is_interrupted_since(const Link& link, Time time) const {
-  return nodes_.get_node(link.node).interruption_time > std::max(time, link.start - 1us);
+bool RecoveryQueue::has_missed_drop(const Terminal& terminal, const Link& link, Time time) const {
+  time = std::max({time, link.start - 1us, terminal.recovery_time - 1us});
+  return nodes_.get_node(link.node).interruption_time > time;
 }
 
 void RecoveryQueue::start_recovery(Terminal& terminal) {
   if (!terminal.recovery_epoch || terminal.had_recovery_grant) {
     terminal.first_unit_wait_start = clock_.get_time();
+    if (terminal.admission.terms.min_rate_bps == 0 && terminal.demand_bps == 0 &&
+        !idle_recoveries_.take_tokens(clock_.get_time(), 1))
+      note_mass_recovery();
   }
   terminal.recovery_epoch = clock_.get_current_epoch() + 1;
   terminal.had_recovery_grant = false;
-  terminal.was_denied_turn = get_state(terminal.user).phase == TurnPhase::denied;
+  terminal.was_denied_turn = turns_.was_denied(terminal.user);
   terminal.recovery_time = clock_.get_time();
   reviews_.update_class(terminal);
   clear_deferral(terminal.user);
+  // The reviews of the claim can be too late.
+  if (is_mass_recovery() && terminal.admission.terms.min_rate_bps == 0) {
+    turns_.add_user(terminal.user, /*is_delayed=*/true);
+  } else {
+    turns_.remove_user(terminal.user);
+  }
 }
 
 bool RecoveryQueue::has_announcing_link(const Terminal& terminal) const {
@@ -301,9 +299,7 @@ void RecoveryQueue::recover_overdue_links(Terminal& terminal) {
 void RecoveryQueue::recover_interrupted_links(Terminal& terminal) {
   const Time previous_review = std::exchange(terminal.last_review, clock_.get_time());
   for (const Link& link : terminal.links) {
-    if (link.held && is_interrupted_since(link, previous_review)) {
-      request_recovery(terminal);
-    }
+    if (link.held && has_missed_drop(terminal, link, previous_review)) request_recovery(terminal);
   }
 }
 

@@ -1,19 +1,13 @@
 #pragma once
 
-#include <deque>
 #include <vector>
 
 #include "core/token_bucket.hpp"
 #include "terminal/congestion_monitor.hpp"
-#include "terminal/group_claimer.hpp"
 #include "terminal/terminal_table.hpp"
+#include "terminal/turn_queue.hpp"
 
 namespace skylease::terminal {
-
-inline constexpr Duration turn_sweep_duration = 160ms;
-/// The wait for the next batch of requests, and two maps.
-inline constexpr Duration turn_timeout = 3 * epoch_duration;
-static_assert(turn_sweep_duration + 2 * turn_timeout <= recovery_sweep_duration);
 
 /// Starts the recovery of each terminal that has lost a link: at once, or deferred for as long as
 /// its deadline allows.
@@ -22,9 +16,10 @@ static_assert(turn_sweep_duration + 2 * turn_timeout <= recovery_sweep_duration)
 /// bounds both the wait of each recovery and their rate. Consecutive terminals share tiles and
 /// access nodes, so this order also saves signal computations and datagrams.
 ///
-/// A faster cursor first requests a turn for each idle terminal, at a small part of the cost of a
-/// claim. A working turn ends the recovery. Otherwise the first cursor's deadline still holds.
-class RecoveryQueue {
+/// Meanwhile `TurnQueue` requests turns, at a small part of the cost of a claim. A working turn
+/// ends the recovery. In a *mass recovery*, which exceeds the budget of individual ones, an idle
+/// terminal is reviewed only if turns cannot serve it. See journal/mass-recovery.md.
+class RecoveryQueue final : private TurnQueue::Owner {
  public:
   RecoveryQueue(const HostClock& clock, Radio& radio, TerminalTable& terminals,
                 const NodeTable& nodes, ReviewQueue& reviews, const CongestionMonitor& congestion,
@@ -35,22 +30,33 @@ class RecoveryQueue {
         nodes_(nodes),
         reviews_(reviews),
         congestion_(congestion),
-        groups_(groups),
+        turns_(clock, radio, terminals, congestion, groups, *this),
         states_(terminals.get_users().user_count) {}
 
-  void extend_users(std::uint32_t user_count) { states_.resize(user_count); }
+  void extend_users(std::uint32_t user_count) {
+    states_.resize(user_count);
+    turns_.extend_users(user_count);
+  }
+  /// Returns true if the users of the failed `node` are too many for individual recoveries.
+  bool starts_mass_recovery(const NodeState& node);
+  /// Recovers the users of `node`, which has stopped serving, without a review of the idle ones.
+  /// With `is_delayed`, their first turns are requested after `turn_timeout`.
+  void add_interrupted_users(const NodeState& node, bool is_delayed);
   /// Recovers the users that keep their links to the silent `node`. Those with units on it do not
-  /// wait for the cursor.
-  void add_users(NodeState& node);
+  /// wait for the cursor. `is_delayed` leaves a late node the time to cancel the recoveries.
+  void add_users(NodeState& node, bool is_delayed);
   /// Recovers the users that no review has reached since the interruption of `node`. Turns serve
   /// the idle ones without a review.
   void add_unreviewed_users(const NodeState& node);
   /// Recovers the users that got units from `node_id` during its present silence, and have started
   /// no recovery since. A node without a gateway still grants claims, which ends their recoveries.
   void recover_grants_of_silence(AccessNodeId node_id);
-  /// Advances the cursors. Call it once per tick.
+  /// Call it when `node` serves again after it has caused recoveries.
+  void resume_users(const NodeState& node) { turns_.resume_users(node); }
+  /// Call it once per tick, and at `get_next_timer`.
   void start_recoveries();
-  void handle_group_grant(GroupGrant grant);
+  Time get_next_timer() const { return turns_.get_next_timer(); }
+  void handle_group_grant(GroupGrant grant) { turns_.handle_group_grant(std::move(grant)); }
   /// Starts or defers the recovery that the end of `link` requires. The link is no longer held.
   void handle_link_end(Terminal& terminal, const Link& link, LinkEndReason reason);
   /// Ends the recovery that the units of `link` have served, before a map replaces them. A backlog
@@ -60,7 +66,7 @@ class RecoveryQueue {
   void start_recovery(Terminal& terminal);
   /// Starts or defers a recovery.
   bool request_recovery(Terminal& terminal);
-  /// Starts a recovery if a held link's node stopped serving and returned since the last call.
+  /// Starts a recovery if a held link's node or signal failed and returned since the last call.
   void recover_interrupted_links(Terminal& terminal);
   /// Starts a recovery of a terminal that waits for units, if a held link's map is overdue, or
   /// its demand began soon after a short interruption of that link.
@@ -74,45 +80,28 @@ class RecoveryQueue {
     definite
   };
 
-  /// The progress of a deferred recovery through a group grant.
-  enum class TurnPhase : std::uint8_t {
-    untried,
-    requested,
-    granted,        ///< A map has named the terminal.
-    awaits_repeat,  ///< That turn has not worked.
-    denied,         ///< No map has named the terminal.
-    failed          ///< Also if the terminal is not idle.
-  };
-
   struct UserState {
     Deferral deferral = Deferral::none;
-    TurnPhase phase = TurnPhase::untried;
-    bool is_due = false;  ///< The slow cursor has passed while the terminal waited for a turn.
-
-    bool awaits_turn() const { return phase != TurnPhase::untried && phase < TurnPhase::denied; }
+    bool is_due = false;  ///< The cursor has passed while the terminal waited for a turn.
   };
 
-  /// Passes all users within `duration`.
-  struct Cursor {
-    /// Returns the number of users that have become due since the last call.
-    std::int64_t take_due_count(Time now, std::int64_t user_count);
+  bool needs_turn(Terminal& terminal) override;
+  void handle_working_turn(Terminal& terminal) override;
+  void handle_missed_turns(Terminal& terminal, bool is_urgent) override;
 
-    Duration duration{};
-    std::uint32_t index = 0;
-    Time last_time = infinite_time;
-  };
-
+  bool is_mass_recovery() const { return clock_.get_time() < mass_recovery_end_; }
+  void note_mass_recovery() { mass_recovery_end_ = clock_.get_time() + restore_deadline; }
+  /// True if a grant on a renewing node works in the current epoch.
+  bool has_working_grant(const Terminal& terminal) const;
+  /// True if the held `link` has dropped since `time`, and no recovery has started since.
+  bool has_missed_drop(const Terminal& terminal, const Link& link, Time time) const;
   UserState& get_state(UserId user) { return states_[terminals_.get_index(user)]; }
   /// Ends a deferral that the terminal no longer needs, and then returns true.
   bool try_cancel_deferral(const Terminal& terminal);
-  /// Returns true if the terminal now waits for a turn.
-  bool try_request_turn(Terminal& terminal);
-  void request_turns();
-  void expire_turns();
-  void advance_slow_cursor();
-  /// Returns true if it has made a report due, for a link that has not returned meanwhile.
-  bool report_lost_links(Terminal& terminal);
-  void defer_recovery(UserId user, Deferral deferral);
+  void advance_cursor();
+  /// Makes a report due, unless all lost links have returned meanwhile.
+  void report_lost_links(Terminal& terminal);
+  void defer_recovery(UserId user, Deferral deferral, bool is_delayed = false);
   void clear_deferral(UserId user);
   bool is_unrecovered(const Terminal& terminal, const Link& link) const;
   bool may_find_other_node(const Terminal& terminal);
@@ -120,7 +109,6 @@ class RecoveryQueue {
   void report_silent_links(Terminal& terminal);
   void try_recovery(Terminal& terminal);
   void add_lost_node(Terminal& terminal, AccessNodeId node);
-  bool is_interrupted_since(const Link& link, Time time) const;
   bool has_announcing_link(const Terminal& terminal) const;
 
   const HostClock& clock_;
@@ -129,13 +117,15 @@ class RecoveryQueue {
   const NodeTable& nodes_;
   ReviewQueue& reviews_;
   const CongestionMonitor& congestion_;
-  GroupClaimer& groups_;
+  TurnQueue turns_;
   std::vector<UserState> states_;
   std::size_t deferral_count_ = 0;  ///< Of the elements of `states_` that have a deferral.
   std::uint64_t lost_link_count_ = 0;
-  Cursor slow_cursor_{recovery_sweep_duration};
-  Cursor fast_cursor_{turn_sweep_duration};
-  std::deque<std::pair<Time, UserId>> turn_timeouts_;  ///< In running time, ascending.
+  std::uint32_t cursor_index_ = 0;
+  Time cursor_time_ = infinite_time;  ///< Of its last advance. Infinite while nothing is deferred.
+  Time mass_recovery_end_ = initial_time;
+  /// Each individual recovery of an idle terminal can also cost a report, so the limit is the same.
+  TokenBucket idle_recoveries_{congestion_.get_limits().loss_reports};
   TokenBucket early_recoveries_{congestion_.get_limits().early_recoveries};
   TokenBucket loss_reports_{congestion_.get_limits().loss_reports};
 };

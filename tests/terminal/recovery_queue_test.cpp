@@ -112,6 +112,16 @@ TEST_F(RecoveryQueueTest, TurnsServeTheUsersOfOneFailedNodeAheadOfLateReviews) {
   for (const UserId id : served_users) ASSERT_FALSE(group.get_terminal(id).recovery_epoch);
 }
 
+TEST_F(RecoveryQueueTest, IdleUsersKeepTheirLinksToOneLateNode) {
+  radio.valid_epochs = 100;
+  renew_links(all_nodes, 3, 5);
+  for (Epoch epoch = 6; epoch <= 15; ++epoch)
+    send_turns(epoch, 0ms, epoch <= 8 ? std::optional(0) : std::nullopt);
+  EXPECT_EQ(list_users_with_turns().size(), idle_user_count / node_count);
+  EXPECT_THAT(context.links, testing::IsEmpty());
+  EXPECT_THAT(claims, testing::IsEmpty());
+}
+
 TEST_F(RecoveryQueueTest, UsersWithoutATurnClaimOnTheBeamsWithRoom) {
   rooms[0] = make_room(100);
   for (const int node_index : {1, 2, 3}) rooms[node_index] = make_room(units_per_beam);
@@ -129,7 +139,10 @@ TEST_F(RecoveryQueueTest, LateTurnEndsNoRecovery) {
   for (Epoch epoch = 7; epoch <= 16; ++epoch) send_turns(epoch, 35ms);
   EXPECT_THAT(context.grants, testing::Not(testing::IsEmpty()));
   EXPECT_THAT(list_users_with_turns(), testing::IsEmpty());
-  EXPECT_EQ(count_recovering_users(), idle_user_count);
+  // Claims would make the maps later, so the turns are requested again.
+  EXPECT_THAT(claims, testing::IsEmpty());
+  for (Epoch epoch = 17; epoch <= 21; ++epoch) send_turns(epoch);
+  EXPECT_EQ(list_users_with_turns().size(), idle_user_count);
 }
 
 TEST_F(RecoveryQueueTest, LinkHasItsTurnInThatEpochOnly) {

@@ -146,7 +146,9 @@ class SharesOfALargeHost : public GroupFixture {
  protected:
   static constexpr std::uint32_t user_count = 4000;
 
-  SharesOfALargeHost() : GroupFixture({}, user_count) {}
+  /// All recoveries fit the budget of individual ones, so they claim and request no turns.
+  SharesOfALargeHost()
+      : GroupFixture({.load_limits = {.loss_reports = {user_count, 2ms}}}, user_count) {}
 };
 
 TEST_F(SharesOfALargeHost, TerminalsWithoutALinkDoNotCountAgainstTheRateLimit) {
