@@ -11,7 +11,7 @@
 namespace skylease::history {
 
 /// A power of two, so that a flipped bit gives no other valid version.
-inline constexpr std::uint32_t format_version = 8;
+inline constexpr std::uint32_t format_version = 16;
 /// Bounds the time that the writer spends in one call.
 inline constexpr std::size_t max_block_rows = 1024;
 

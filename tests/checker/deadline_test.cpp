@@ -198,6 +198,36 @@ TEST_F(DeadlineTest, AnswerMustComeWithinFiveSecondsOfTheFirstRequest) {
   EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
 }
 
+TEST_F(DeadlineTest, AnswerClockIncludesTheWaitInTheHost) {
+  add_event(0, 1s, queued);
+  EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
+  add_event(0, 4s, request);
+  add_event(0, 6s, refused);
+  EXPECT_EQ(count_violations(), Counts{});
+  admissions.back().time += 1ms;
+  EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
+}
+
+TEST_F(DeadlineTest, HostAnswersOnlyARequestThatItHasNotSent) {
+  add_event(0, 10s, queued);
+  add_event(0, 15s, refused);
+  admissions.back().reason = AdmissionReason::overloaded;
+  EXPECT_EQ(count_violations(), Counts{});
+  admissions.front().event = request;
+  EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
+}
+
+TEST_F(DeadlineTest, UserThatItsHostHasRefusedMustAskAgain) {
+  add_event(0, 1s, queued);
+  add_event(0, 2s, refused);
+  admissions.back().reason = AdmissionReason::overloaded;
+  EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
+  add_event(0, 22s, queued);
+  add_event(0, 23s, request);
+  add_event(0, 24s, refused);
+  EXPECT_EQ(count_violations(), Counts{});
+}
+
 TEST_F(DeadlineTest, LateDuplicateDoesNotAnswerANewerRequest) {
   add_event(0, 1s, request, 2);
   add_event(0, 2s, refused, 1);

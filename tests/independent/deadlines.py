@@ -23,6 +23,7 @@ from .tables import (
 from .timeline import get_beam
 
 WINDOW_EPOCHS = 50
+MAX_RETRY_EPOCHS = 200
 
 
 def find_forgotten_periods(timeline, is_clock_running):
@@ -33,18 +34,34 @@ def find_forgotten_periods(timeline, is_clock_running):
 def find_unanswered_requests(timeline, is_clock_running):
     can_be_answered = timeline.present & (timeline.usable_count > 0) & is_clock_running
     request_epochs, waits = {}, []
+    due_epochs = []  # Of a request that its host has not sent yet.
+    is_admitted = False
     for row in timeline.admissions:
-        if row.event == "request":
-            request_epochs.setdefault(row.sequence, get_next_epoch(row.time_ms))
+        epoch = get_next_epoch(row.time_ms)
+        if row.event in ("admitted", "released"):
+            is_admitted = row.event == "admitted"
+            waits += [(start, epoch) for start in due_epochs]
+            due_epochs = []
+        if row.event == "queued" or row.reason == "overloaded":
+            # A host answers no request that it has sent, and its refusal must lead to a retry.
+            if request_epochs or is_admitted:
+                continue
+            if row.event == "queued":
+                due_epochs = [min([*due_epochs, epoch])]
+            else:
+                waits += [(start, epoch) for start in due_epochs]
+                due_epochs = [epoch + MAX_RETRY_EPOCHS]
+        elif row.event == "request":
+            request_epochs.setdefault(row.sequence, min([*due_epochs, epoch]))
+            due_epochs = []
         elif row.event in ("admitted", "refused", "postponed") and row.sequence in request_epochs:
             # A change or a restart replaces a request, so the answer is also that to earlier ones.
             answered = [sequence for sequence in request_epochs if sequence <= row.sequence]
-            waits += [(request_epochs.pop(sequence), get_next_epoch(row.time_ms))
-                      for sequence in answered]
+            waits += [(request_epochs.pop(sequence), epoch) for sequence in answered]
         elif row.event == "released":
-            waits += [(start, get_next_epoch(row.time_ms)) for start in request_epochs.values()]
+            waits += [(start, epoch) for start in request_epochs.values()]
             request_epochs.clear()
-    waits += [(start, timeline.epoch_count) for start in request_epochs.values()]
+    waits += [(start, timeline.epoch_count) for start in [*request_epochs.values(), *due_epochs]]
     for start, end in waits:
         if find_long_runs(can_be_answered[start:end], ANSWER_EPOCHS):
             yield start, end

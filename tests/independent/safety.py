@@ -177,9 +177,10 @@ def find_invalid_answers(history):
     """Finds answers that differ from an earlier committed one, or do not match their request."""
     request = ["user", "sequence"]
     requests = select_events(history, "request").drop_duplicates(request)
-    answers = (
-        select_events(history, "admitted", "refused", "postponed")
-        .merge(requests[request + TERMS], "left", request, suffixes=("", "_requested"))
+    answers = select_events(history, "admitted", "refused", "postponed")
+    # A host refuses with `overloaded` instead of sending a request, so that decides none.
+    answers = answers[~answers.reason.isin(["overloaded"])].merge(
+        requests[request + TERMS], "left", request, suffixes=("", "_requested")
     )
     is_timeout = answers.reason.isin(["commit_timeout"])
     # The mark `unprotected` follows the coverage, and is no part of the decision.
@@ -215,7 +216,7 @@ def find_overcommits(history):
     )
     last_request = select_events(history, "request").groupby("user").sequence.max()
     refusals = select_events(history, "refused")
-    decided = refusals[~refusals.reason.isin(["commit_timeout"])]
+    decided = refusals[~refusals.reason.isin(["commit_timeout", "overloaded"])]
     last_refusal = decided.groupby("user").sequence.max()
     pending_users = last_request.index[last_request.sub(last_refusal, fill_value=0) > 0]
     # A release leaves its request undecided, whatever the answer to a later one.

@@ -363,6 +363,24 @@ def test_late_answer(run, excess):
     run.assert_counters("unanswered_request", is_broken=excess)
 
 
+def test_late_answer_after_a_wait_in_the_host(run, excess):
+    run.add_event(NEW_USER, 1000, "queued")
+    run.add_exchange(NEW_USER, 4000, 6000 + excess, "refused", reason="no_capacity")
+    run.assert_counters("unanswered_request", is_broken=excess)
+
+
+def test_request_that_is_never_sent(run):
+    run.add_event(NEW_USER, 1000, "queued")
+    run.assert_counters("unanswered_request")
+
+
+@pytest.mark.parametrize("event", ["queued", "request"])
+def test_host_answers_only_a_request_that_it_has_not_sent(run, event):
+    run.add_event(NEW_USER, 1000, event)
+    run.add_event(NEW_USER, 2000, "refused", reason="overloaded")
+    run.assert_counters("unanswered_request", is_broken=event == "request")
+
+
 def test_repeated_request_without_an_answer(run):
     run.add_event(BEST_EFFORT_USER, 3000, "request")
     run.assert_counters("unanswered_request")

@@ -85,7 +85,7 @@ class Timeline:
         self.min_rate_bps, _ = compute_minimums_bps(self.admissions, self.epoch_count)
         release_sequence = -1
         for row in self.admissions:
-            if row.event == "request" and row.sequence > release_sequence:
+            if row.event in ("queued", "request") and row.sequence > release_sequence:
                 self.present[get_epoch(row.time_ms):] = True
             elif row.event == "admitted" and row.sequence > release_sequence:
                 self.admitted[get_next_epoch(row.time_ms):] = True

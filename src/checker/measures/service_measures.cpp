@@ -1,5 +1,6 @@
 #include "checker/measures/service_measures.hpp"
 
+#include <boost/range/join.hpp>
 #include <set>
 #include <utility>
 
@@ -46,9 +47,9 @@ void measure_admission(const UserTimeline& user, ServiceMeasures& measures) {
     ++population.refused_by_reason[admission.last_refusal->reason];
   }
   const TimeSet usable_times = to_times(user.usable);
-  for (const Exchange& exchange : admission.exchanges) {
+  for (const Exchange& exchange : boost::join(admission.exchanges, admission.unsent_requests)) {
     if (!exchange.answered) continue;
-    const Duration answer_time = (usable_times & exchange.pending).get_length();
+    const Duration answer_time = (usable_times & exchange.get_wait()).get_length();
     measures.answer_times.add_sample(answer_time);
     if (exchange.repeated) measures.repeat_answer_times.add_sample(answer_time);
     measures.max_requests_per_answer =

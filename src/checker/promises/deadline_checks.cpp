@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <boost/range/join.hpp>
 
 #include "checker/ground_truth/tile_owners.hpp"
 #include "history/enum_names.hpp"
@@ -42,8 +43,9 @@ bool has_replica_path_until_timeout(const UserTimeline& user, TimeSpan pending) 
 }
 
 void check_answers(const UserTimeline& user, ViolationLog& log) {
-  for (const Exchange& exchange : user.admission.exchanges) {
-    visit_overdue_spans(user, exchange.pending, log, [&](TimeSpan pending) {
+  for (const Exchange& exchange :
+       boost::join(user.admission.exchanges, user.admission.unsent_requests)) {
+    visit_overdue_spans(user, exchange.get_wait(), log, [&](TimeSpan pending) {
       if (!has_replica_path_until_timeout(user, pending))
         return log.add_exemption(Exemption::no_replica_path);
       log.add_violation(

@@ -7,6 +7,9 @@
 namespace skylease::checker {
 namespace {
 
+/// A user that its host has refused asks again within this time.
+constexpr Duration max_retry_delay = 20s;
+
 class AdmissionReplay {
  public:
   explicit AdmissionReplay(const BookedRanks* bookings) : bookings_(bookings) {}
@@ -14,7 +17,12 @@ class AdmissionReplay {
   void apply_row(const AdmissionRecord& row) {
     if (row.event == AdmissionEvent::request) {
       apply_request(row);
+    } else if (row.event == AdmissionEvent::queued) {
+      queue_request(row, row.time);
+    } else if (row.event == AdmissionEvent::refused && row.reason == AdmissionReason::overloaded) {
+      apply_host_refusal(row);
     } else if (row.event == AdmissionEvent::released) {
+      end_queue_wait(row.time, /*is_answered=*/false);
       if (Exchange* exchange = find_pending_exchange()) exchange->pending.end = row.time;
       end_admission(row.time);
       end_timeouts(row.time);
@@ -27,6 +35,7 @@ class AdmissionReplay {
   }
 
   AdmissionHistory take_history() {
+    end_queue_wait(infinite_time, /*is_answered=*/false);
     end_admission(infinite_time);
     end_timeouts(infinite_time);
     end_increase(infinite_time);
@@ -44,7 +53,31 @@ class AdmissionReplay {
     return &exchanges.back();
   }
 
+  void queue_request(const AdmissionRecord& row, Time due_time) {
+    if (is_admitted() || find_pending_exchange() != nullptr) return;
+    due_time_ = std::min(due_time_, due_time);
+    due_sequence_ = row.sequence;
+  }
+
+  void end_queue_wait(Time time, bool is_answered) {
+    if (const Time start = std::exchange(due_time_, infinite_time); start < time) {
+      history_.unsent_requests.push_back(
+          {.pending = {start, time}, .sequence = due_sequence_, .answered = is_answered});
+    }
+  }
+
+  /// It answers no request that was sent, because a region can still admit that one.
+  void apply_host_refusal(const AdmissionRecord& row) {
+    if (is_admitted()) history_.revoking_answers.push_back(row);
+    if (is_admitted() || find_pending_exchange() != nullptr) return;
+    end_queue_wait(row.time, /*is_answered=*/true);
+    queue_request(row, row.time + max_retry_delay);
+    unentitled_since_ = std::min(unentitled_since_, row.time);
+    history_.last_refusal = row;
+  }
+
   void apply_request(const AdmissionRecord& row) {
+    const Time due_time = std::min(std::exchange(due_time_, infinite_time), row.time);
     start_entitlement(row.time);
     terms_.apply_request(row, is_admitted());
     end_increase(row.time);
@@ -53,7 +86,8 @@ class AdmissionReplay {
       history_.exchanges.push_back({.pending = {row.time, infinite_time},
                                     .sequence = row.sequence,
                                     .min_rate_bps = row.min_rate_bps,
-                                    .repeated = is_admitted()});
+                                    .repeated = is_admitted(),
+                                    .queue_wait = row.time - due_time});
     }
     ++history_.exchanges.back().transmission_count;
     highest_requested_sequence_ = std::max(highest_requested_sequence_, row.sequence);
@@ -73,6 +107,7 @@ class AdmissionReplay {
       exchange->answered = true;
     }
     if (row.event == AdmissionEvent::admitted) {
+      end_queue_wait(row.time, /*is_answered=*/true);
       check_acknowledged_terms(row);
       check_admission_epoch(row);
       last_acknowledgement_ = row;
@@ -193,6 +228,8 @@ class AdmissionReplay {
   Epoch admission_epoch_ = 0;  ///< The latest of this admission; 0 if no answer has stated it.
   std::optional<AdmissionRecord> first_timeout_;
   AdmissionRecord last_acknowledgement_;
+  Time due_time_ = infinite_time;  ///< Of the request that awaits its first transmission.
+  std::uint32_t due_sequence_ = 0;
   Time increase_since_ = infinite_time;
   Time admitted_since_ = infinite_time;
   Time suspended_since_ = infinite_time;

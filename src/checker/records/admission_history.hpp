@@ -20,6 +20,10 @@ struct Exchange {
   std::uint32_t transmission_count = 0;
   bool answered = false;
   bool repeated = false;  ///< The user was already admitted when it asked.
+  Duration queue_wait{};  ///< In the terminal host, before `pending`.
+
+  /// Returns the time for which the user waited.
+  TimeSpan get_wait() const { return {pending.start - queue_wait, pending.end}; }
 };
 
 /// One user's admission state over time, as its terminal saw it.
@@ -32,6 +36,8 @@ struct AdmissionHistory {
   std::vector<RankSpan> ranks;
   TermsHistory terms;
   std::vector<Exchange> exchanges;
+  /// The waits of requests that were due and never sent. `overloaded` answers only these.
+  std::vector<Exchange> unsent_requests;
   /// The first acknowledgement, even if it arrived after a release.
   std::optional<AdmissionRecord> acknowledgement;
   std::optional<AdmissionRecord> last_refusal;
