@@ -14,9 +14,9 @@ def main():
     for row in csv.DictReader(sys.stdin):
         user_times_ms, user = times_ms[row["event"]], row["user"]
         user_times_ms[user] = min(float(row["time_ms"]), user_times_ms.get(user, math.inf))
-    start_ms = min(times_ms["request"].values())
+    start_ms = min(times_ms["queued"].values())
     admitted_ms = sorted(times_ms["admitted"].values())
-    print(f"{len(admitted_ms):,} of {len(times_ms['request']):,} users admitted")
+    print(f"{len(admitted_ms):,} of {len(times_ms['queued']):,} users admitted")
     for share in (0.5, 0.95, 1):
         count = math.ceil(len(admitted_ms) * share)
         elapsed_s = (admitted_ms[count - 1] - start_ms) / 1e3

@@ -21,6 +21,7 @@ const REFUSAL_TEXTS = {
   no_protection: "no second access node can protect the minimum",
   best_effort_floor: "best-effort users would fall below their floor",
   commit_timeout: "the region cannot commit an answer in time",
+  overloaded: "the cluster is short of CPU time",
 };
 
 /** @param {import("./api.js").Link} link */

@@ -189,6 +189,7 @@ class AccessNode final : public Node, public BeamInspector {
       map_spread_.begin_epoch(timer_delay, get_link_count(), get_max_spread());
     if (map_advance_.get_advance() >= max_map_advance / 3) paths_.note_cpu_shortage();
     paths_.send_probes(is_starting() || clock_.needs_samples());
+    announcer_.set_timer_delay(now - get_map_time(*next_epoch_));
     if (clock_.needs_terminal_time()) sample_next_host();
     // An epoch is skipped only once the next one's maps would be due without an advance. Hosts
     // detect a pause by that, so the spread of a punctual node counts.

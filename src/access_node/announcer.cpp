@@ -201,7 +201,10 @@ void Announcer::send_segments(TerminalHostId host, HostSession& session,
       body.set_reply_requested(lead && placement_.has_waiters() &&
                                !session.map_end_sequences.empty() &&
                                segment->sequence() == session.map_end_sequences.back());
-      if (lead) body.set_lead_ms(static_cast<std::int32_t>(*lead / 1ms));
+      if (lead) {
+        body.set_lead_ms(static_cast<std::int32_t>(*lead / 1ms));
+        body.set_delay_ms(static_cast<std::uint32_t>(timer_delay_ / 1ms));
+      }
     }
     *body.mutable_segment() = std::move(*segment);
     for (int count = is_doubled ? 2 : 1; count > 0; --count) router_.send_message(host, message);

@@ -43,6 +43,8 @@ class Announcer {
   void note_interruption(Time start) {
     for (auto& [host, session] : hosts_) session.interruption_start = start;
   }
+  /// The next maps begin `delay` after they were due. Hosts measure the overload by it.
+  void set_timer_delay(Duration delay) { timer_delay_ = std::max(delay, Duration::zero()); }
   /// Sends a beacon to each host that has an open session. `continues` promises the next one to
   /// the hosts that have links.
   void send_beacons(bool continues);
@@ -101,6 +103,7 @@ class Announcer {
   TermGetter get_term_;
   std::map<TerminalHostId, HostSession> hosts_;
   Time last_contact_ = Time::min();
+  Duration timer_delay_{};
   std::uint64_t grant_count_ = 0;
   std::uint64_t range_count_ = 0;
   std::uint64_t session_count_ = 0;

@@ -246,8 +246,10 @@ void Leadership::flush_downlinks() {
       time_per_request * uplinks_.estimate_queued_row_count() + evaluator_.estimate_backlog();
   // A leader with an incomplete ledger discards new requests, so it needs their repeats.
   const bool postpones_repeats = request_time >= epoch_duration && environment_.replica.is_ready();
+  // A positive value tells the host that the leader keeps its requests.
+  const Duration min_request_time = environment_.replica.is_ready() ? 1ms : 0ms;
   const Backlog backlog{request_time + time_per_review * planner_.get_queued_review_count(),
-                        postpones_repeats ? request_time : 0us};
+                        postpones_repeats ? request_time : min_request_time};
   const Time now = environment_.get_time();
   if (postpones_repeats && now < last_downlink_time_ + burst_downlink_interval) return;
   last_downlink_time_ = now;

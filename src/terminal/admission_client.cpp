@@ -15,6 +15,9 @@ namespace {
 /// A terminal uses at most one sequence number per epoch on average. The epoch plus this gap
 /// therefore exceeds all numbers that it used before a restart, whether they were saved or not.
 constexpr std::uint32_t sequence_gap = 1024;
+/// The longest retry delay after `overloaded` doubles from the first value to the second.
+constexpr Duration first_overload_retry_delay = 2s;
+constexpr Duration max_retry_delay = 20s;
 
 Time choose_renewal_time(const AdmissionToken& token) {
   const std::uint64_t hash =
@@ -73,6 +76,7 @@ void finish_request(AdmissionState& admission, Phase phase, Time next_transmissi
   admission.has_timed_out = false;
   admission.is_postponed = false;
   admission.last_answer_refused = phase == Phase::refused;
+  admission.overload_refusal_count = 0;
   admission.next_transmission = next_transmission;
 }
 
@@ -219,6 +223,8 @@ void AdmissionClient::start_change(Terminal& terminal, ServiceTerms terms) {
 void AdmissionClient::start_release(Terminal& terminal) {
   start_sequence(terminal, Phase::released);
   entry_positions_.erase(terminal.user);
+  terminal.admission.queue_stage = QueueStage::none;
+  terminal.admission.overload_refusal_count = 0;
   terminal.admission.next_transmission = clock_.get_time();
   record_event(terminal, AdmissionEvent::released);
   if (!terminal.admission.is_bound) finish_release(terminal);
@@ -260,8 +266,44 @@ void AdmissionClient::resume_terminal(Terminal& terminal) {
   reviews_.request_review(terminal.user, Priority::routine);
 }
 
+RegionId AdmissionClient::queue_request(Terminal& terminal) {
+  terminal.admission.queue_stage = QueueStage::queued;
+  terminal.admission.first_transmission = clock_.get_time();
+  record_event(terminal, AdmissionEvent::queued);
+  // An outdated tile only selects another window, so the retries of an overload measure nothing.
+  if (terminal.admission.overload_refusal_count == 0)
+    terminal.report.tile = radio_.get_observation(terminal.user).tile;
+  return network_.get_tile_region(terminal.report.tile, clock_.get_current_epoch());
+}
+
+void AdmissionClient::permit_request(Terminal& terminal) {
+  terminal.admission.queue_stage = QueueStage::permitted;
+  // The tile selects the access node, and no review needs to precede the transmission.
+  if (terminal.admission.overload_refusal_count > 0)
+    terminal.report.tile = radio_.get_observation(terminal.user).tile;
+}
+
+void AdmissionClient::refuse_queued_request(Terminal& terminal) {
+  AdmissionState& admission = terminal.admission;
+  const Duration max_delay = std::min<Duration>(
+      first_overload_retry_delay * (1 << admission.overload_refusal_count), max_retry_delay);
+  Random random(to_index(terminal.user), clock_.get_time().count());
+  admission.next_transmission =
+      clock_.get_time() + max_delay / 4 + Duration(random.draw_index(max_delay.count() * 3 / 4));
+  if (max_delay < max_retry_delay) ++admission.overload_refusal_count;
+  admission.queue_stage = QueueStage::none;
+  admission.last_answer_refused = true;
+  admission.reason = AdmissionReason::overloaded;
+  record_answer({.user = terminal.user,
+                 .sequence = admission.sequence,
+                 .reason = admission.reason,
+                 .terms = admission.terms},
+                AdmissionEvent::refused);
+}
+
 bool AdmissionClient::prepare_request(Terminal& terminal) {
   AdmissionState& admission = terminal.admission;
+  admission.overload_refusal_count = 0;
   if (admission.phase == Phase::refused) start_sequence(terminal, Phase::requesting);
   if (!std::exchange(admission.is_bound, true)) {
     const TileId tile = radio_.get_observation(terminal.user).tile;
@@ -287,8 +329,13 @@ AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
       admission.has_timed_out && !admission.awaits_answer &&
       admission.next_transmission > admission.last_transmission + max_request_period +
                                         max_round_trip + max_timeout_retry_delay;
-  if (!std::exchange(admission.replaces_unanswered_request, false) && !admission.awaits_answer)
-    admission.first_transmission = clock_.get_time();
+  const bool was_queued =
+      std::exchange(admission.queue_stage, QueueStage::none) != QueueStage::none;
+  if (!std::exchange(admission.replaces_unanswered_request, false) && !admission.awaits_answer) {
+    admission.first_transmission =
+        std::max(admission.first_transmission,
+                 clock_.get_time() - (was_queued ? max_counted_queue_wait : 0s));
+  }
   admission.last_transmission = clock_.get_time();
   if (std::exchange(admission.transmitted_sequence, admission.sequence) != admission.sequence)
     admission.has_moved_since_request = false;
@@ -510,6 +557,7 @@ void AdmissionClient::record_admission_state(const Terminal& terminal) {
   answer.reason = AdmissionReason::no_capacity;
   if (admission.suspended) record_answer(answer, AdmissionEvent::suspended);
   if (admission.awaits_answer) record_event(terminal, AdmissionEvent::request);
+  if (admission.queue_stage != QueueStage::none) record_event(terminal, AdmissionEvent::queued);
 }
 
 }  // namespace skylease::terminal

@@ -12,6 +12,10 @@
 
 namespace skylease::terminal {
 
+/// A request becomes overdue earlier by its wait in the host's queue, up to this limit. The rest
+/// leaves time for the usual answer.
+inline constexpr Duration max_counted_queue_wait = 1250ms;
+
 /// Runs each terminal's requests and releases, applies the answers, and writes the `admissions`
 /// history. Sequence numbers only rise, and a request is repeated until it has a committed answer.
 class AdmissionClient {
@@ -37,6 +41,12 @@ class AdmissionClient {
   void start_release(Terminal& terminal);
   /// Makes a terminal whose state was restored send what can have been lost with its host.
   void resume_terminal(Terminal& terminal);
+  /// Records that the request of a newcomer is due. Returns the region that it would go to now.
+  RegionId queue_request(Terminal& terminal);
+  void permit_request(Terminal& terminal);
+  /// Refuses the queued request with `overloaded`, and sets `next_transmission`. It was never sent,
+  /// so it keeps its sequence number, and nothing needs to be saved.
+  void refuse_queued_request(Terminal& terminal);
   /// Gives the due request its sequence number and region. Returns false if those must be saved
   /// before `transmit_request`.
   bool prepare_request(Terminal& terminal);

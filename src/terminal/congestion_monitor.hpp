@@ -12,6 +12,12 @@ namespace skylease::terminal {
 /// cause is probably a shared lack of CPU time, which a reaction of every terminal would prolong.
 class CongestionMonitor {
  public:
+  /// Sums over the links of all complete maps.
+  struct MapTotals {
+    std::int64_t link_count = 0;
+    Duration delay{};
+  };
+
   CongestionMonitor(const HostClock& clock, const LoadLimits& limits)
       : clock_(clock), limits_(limits) {}
 
@@ -20,6 +26,16 @@ class CongestionMonitor {
   void note_congestion() { congestion_end_ = clock_.get_time() + congestion_duration; }
   /// A map or the host's timer was late.
   void note_lateness() { lateness_end_ = clock_.get_time() + lateness_duration; }
+
+  /// A map has arrived `delay` after `node` was due to send it. Only the excess over the node's
+  /// shortest recent delay counts, because that contains the flight and the error of its clock.
+  void add_map_delay(NodeState& node, Duration delay) {
+    node.min_map_delay = std::min(node.min_map_delay + min_delay_increase_per_map, delay);
+    const std::int64_t link_count = std::ssize(node.users);
+    map_totals_.link_count += link_count;
+    map_totals_.delay += std::min(delay - node.min_map_delay, max_counted_map_delay) * link_count;
+  }
+  const MapTotals& get_map_totals() const { return map_totals_; }
 
   bool is_congested() const { return clock_.get_time() < congestion_end_; }
   /// The node keeps returning from short silences.
@@ -43,10 +59,15 @@ class CongestionMonitor {
   static constexpr Duration max_map_wait = 1ms;
 
  private:
+  static constexpr Duration min_delay_increase_per_map = 100us;
+  /// Keeps the pause of one node from dominating a mean.
+  static constexpr Duration max_counted_map_delay = 150ms;
+
   const HostClock& clock_;
   LoadLimits limits_;
   Time congestion_end_ = initial_time;
   Time lateness_end_ = initial_time;
+  MapTotals map_totals_;
 };
 
 }  // namespace skylease::terminal

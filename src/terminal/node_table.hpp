@@ -52,6 +52,7 @@ struct NodeState {
   /// By the last map, the node served until then. Links that ended earlier did not drop.
   Time contact_time = initial_time;
   Time lateness_end = initial_time;
+  Duration min_map_delay = 1h;  ///< Written by `CongestionMonitor::add_map_delay`.
   boost::unordered_flat_set<UserId> users;
   boost::unordered_flat_set<UserId> users_with_units;
   /// The ends of recently removed links, oldest first. They can have dropped before the node

@@ -24,7 +24,8 @@ void encode_admission(const Terminal& terminal, wire::StoredAdmission& row) {
   row.set_user(to_index(terminal.user));
   row.set_sequence(admission.sequence);
   row.set_phase(to_index(admission.phase));
-  row.set_reason(to_index(admission.reason));
+  // A restart repeats a refused request, so it needs no reason that no region has stated.
+  if (admission.reason != AdmissionReason::overloaded) row.set_reason(to_index(admission.reason));
   row.set_region(to_index(admission.region));
   row.set_is_bound(admission.is_bound);
   row.set_has_queued_request(admission.has_queued_request);

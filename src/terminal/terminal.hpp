@@ -48,6 +48,9 @@ using Links = boost::container::small_vector<Link, 2>;
 
 enum class Phase : std::uint8_t { inactive, requesting, refused, admitted, released };
 
+/// Of a newcomer's due request. See `NewcomerThrottle`.
+enum class QueueStage : std::uint8_t { none, queued, permitted };
+
 /// Written by `AdmissionClient`.
 struct AdmissionState {
   Time next_transmission = infinite_time;  ///< Of the request or release.
@@ -102,6 +105,9 @@ struct AdmissionState {
   bool is_bound = false;
   bool has_queued_request = false;  ///< A request starts once the release is committed.
   bool is_managed = false;          ///< See `ManagedAdmissions`.
+  QueueStage queue_stage = QueueStage::none;
+  /// The refusals with `overloaded` since the last transmission, up to a limit.
+  std::uint8_t overload_refusal_count = 0;
 
   std::uint32_t get_rank_epoch() const { return std::max(token.admission_epoch, entry_epoch); }
   std::uint32_t get_owed_rate_bps(Epoch epoch) const {
@@ -181,11 +187,22 @@ struct Terminal {
   bool is_admitted() const { return admission.phase == Phase::admitted; }
   /// True from a refusal until the next transmission.
   bool is_refused() const {
-    return admission.phase == Phase::refused ||
+    return admission.phase == Phase::refused || admission.overload_refusal_count > 0 ||
            (admission.has_timed_out && !admission.awaits_answer);
   }
   bool is_active() const {
     return admission.phase != Phase::inactive && admission.phase != Phase::released;
+  }
+  /// True if the user wants an admission, and no region can hold it or a request of it.
+  bool is_newcomer() const {
+    return is_active() && !is_admitted() && !admission.is_bound && !admission.may_be_admitted &&
+           !admission.is_managed;
+  }
+  /// Such a terminal has nothing to review, and `NewcomerThrottle` starts its next step.
+  bool is_held_back() const {
+    return (admission.queue_stage == QueueStage::queued ||
+            (admission.queue_stage == QueueStage::none && admission.overload_refusal_count > 0)) &&
+           is_newcomer() && links.empty();
   }
   bool has_contended_floor() const {
     return std::ranges::any_of(links, [](const Link& link) {

@@ -139,6 +139,7 @@ void TerminalGroup::request_admission(UserId user, const ServiceTerms& terms) {
   if (is_active) return admissions_.change_terms(terminal, terms);
   terminal.admission.terms = terms;
   admissions_.start_request(terminal);
+  if (terminal.is_newcomer()) uplink_.schedule_transmission(terminal);
 }
 
 void TerminalGroup::assign_request(UserId user, std::uint32_t sequence, RegionId region,
@@ -162,6 +163,10 @@ void TerminalGroup::release_admission(UserId user) {
 
 void TerminalGroup::set_demand(UserId user, std::uint32_t demand_bps,
                                std::uint32_t uplink_demand_bps) {
+  if (Terminal& terminal = terminals_.get_terminal(user); terminal.is_held_back()) {
+    read_clock();
+    return demands_.set_offered_rate(terminal, {demand_bps, uplink_demand_bps});
+  }
   demands_.set_offered_rate(begin_update(user, ReviewClass::routine),
                             {demand_bps, uplink_demand_bps});
 }
@@ -288,6 +293,7 @@ Assessment TerminalGroup::assess_links(const Terminal& terminal) {
 }
 
 void TerminalGroup::review_terminal(Terminal& terminal) {
+  if (terminal.is_held_back()) return uplink_.schedule_transmission(terminal);
   charge_work(Work::terminal_review);
   links_.drop_unusable_links(terminal);
   Assessment assessment;
@@ -403,6 +409,7 @@ void TerminalGroup::handle_timer() {
   suspend_preempted_users();
   retain_mapped_units();
   if (congestion_.has_waiting_maps()) return;
+  uplink_.update_newcomers();
   if (floor_searcher_.is_searching()) return review_terminals();
   if (congestion_.yields_to_maps()) return;
   if (clock_.get_time() >= next_review_slice_) review_terminals();

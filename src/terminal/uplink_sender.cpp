@@ -19,6 +19,9 @@ constexpr Duration max_overdue_repeat_interval = 700ms;
 static_assert(overdue_request_age + 2 * (max_overdue_repeat_interval + epoch_duration) +
                   max_receipt_timeout <
               answer_deadline);
+/// From the receipt of a newcomer's request until 99% of the answers of an idle leader.
+constexpr Duration best_effort_decision_time = 400ms;
+constexpr Duration minimum_decision_time = 1300ms;
 /// Nothing acknowledges a report that goes through the registry, so it is repeated.
 constexpr Duration uncovered_report_interval = 3s;
 
@@ -68,7 +71,7 @@ void UplinkSender::schedule_transmission(Terminal& terminal) {
     const bool has_waited = epoch > 0 && epoch == clock_.get_current_epoch() &&
                             terminal.admission.next_transmission < get_epoch_start(epoch);
     priority = std::max(priority, has_waited ? Priority::urgent : Priority::routine);
-  } else if (!terminal.admission.awaits_answer) {
+  } else if (!terminal.admission.awaits_answer && terminal.admission.overload_refusal_count == 0) {
     reviews_.schedule_routine_review(terminal.user, terminal.admission.next_transmission);
   }
   if (priority == Priority::none) return;
@@ -80,6 +83,7 @@ void UplinkSender::schedule_transmission(Terminal& terminal) {
 }
 
 void UplinkSender::enqueue_terminal(Terminal& terminal, RowClass row_class, Priority priority) {
+  if (terminal.is_newcomer() && !newcomers_.try_permit_request(terminal)) return;
   ReportState& report = terminal.report;
   RowQueue& queue = get_queues(terminal.admission.region).queues[row_class];
   const bool is_queued = (report.queue_mask >> row_class & 1) != 0;
@@ -104,6 +108,11 @@ void UplinkSender::schedule_repeat(Terminal& terminal, Time time) {
 /// overdue transmission is never postponed.
 void UplinkSender::postpone_repeat(Terminal& terminal, Duration request_backlog) {
   const AdmissionState& admission = terminal.admission;
+  if (admission.phase == Phase::requesting) {
+    request_backlog =
+        std::max(request_backlog, admission.terms.min_rate_bps > 0 ? minimum_decision_time
+                                                                   : best_effort_decision_time);
+  }
   const Time time = std::min(clock_.get_time() + request_backlog,
                              admission.first_transmission + overdue_request_age);
   if (admission.awaits_answer && time > admission.next_transmission)
@@ -153,6 +162,17 @@ void UplinkSender::enqueue_repeats() {
       if (terminal.admission.next_transmission == due.key())
         enqueue_terminal(terminal, classify_row(terminal, true), Priority::routine);
     }
+  }
+}
+
+void UplinkSender::update_newcomers() {
+  const auto [permitted_users, refused_users] = newcomers_.handle_timer();
+  for (const UserId user : permitted_users) schedule_transmission(terminals_.get_terminal(user));
+  for (const UserId user : refused_users) {
+    Terminal& terminal = terminals_.get_terminal(user);
+    // The rounding lets many users share an entry of `repeats_`.
+    schedule_repeat(terminal, get_next_multiple(terminal.admission.next_transmission,
+                                                TimerWheel::tick_duration));
   }
 }
 
@@ -243,6 +263,7 @@ void UplinkSender::append_terminal(Terminal& terminal) {
   if (!is_request)
     reviews_.schedule_routine_review(terminal.user, terminal.admission.next_transmission);
   if (!is_request && !terminal.is_admitted()) return;
+  if (terminal.is_newcomer() && !newcomers_.try_permit_request(terminal)) return;
   if (const Epoch epoch = std::max(terminal.min_report_epoch,
                                    is_request ? terminal.admission.min_request_epoch : 0);
       terminal.is_active() && epoch > std::max<Epoch>(clock_.get_current_epoch(), 0))
@@ -348,6 +369,7 @@ void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id,
   router_.handle_receipt(entry.mapped().destination);
   const Duration delay = clock_.get_running_time() - entry.mapped().running_time;
   mean_receipt_delay_ += (delay - mean_receipt_delay_) / delay_smoothing_divisor;
+  newcomers_.add_receipt_delay(entry.mapped().destination.second, delay);
   RegionQueues& region = get_queues(entry.mapped().destination.second);
   const std::size_t row_count = is_late ? 0 : entry.mapped().users.size();
   may_have_due_rows_ |= region.sent_rows >= region.window_rows;
@@ -422,10 +444,12 @@ void UplinkSender::repeat_report(Terminal& terminal) {
 }
 
 Metrics UplinkSender::get_metrics() const {
-  return {{"requests_total", request_count_},
-          {"reports_total", report_count_},
-          {"uplink_batches_total", batch_count_},
-          {"receipt_timeouts_total", receipt_timeout_count_}};
+  Metrics metrics{{"requests_total", request_count_},
+                  {"reports_total", report_count_},
+                  {"uplink_batches_total", batch_count_},
+                  {"receipt_timeouts_total", receipt_timeout_count_}};
+  metrics.merge(newcomers_.get_metrics());
+  return metrics;
 }
 
 }  // namespace skylease::terminal

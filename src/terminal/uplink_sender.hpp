@@ -9,6 +9,7 @@
 #include "terminal/congestion_monitor.hpp"
 #include "terminal/managed_admission.hpp"
 #include "terminal/message_sender.hpp"
+#include "terminal/newcomer_throttle.hpp"
 #include "terminal/reporter.hpp"
 #include "terminal/terminal_table.hpp"
 #include "terminal/uplink_router.hpp"
@@ -48,6 +49,8 @@ class UplinkSender {
   void handle_receipt(AccessNodeId node, std::uint64_t batch_id, Duration request_backlog);
   /// A new leader has no backlog, and needs the reports and requests at once.
   void begin_term(RegionId region);
+  /// Permits or refuses the queued requests of newcomers. No backlog of reviews may delay this.
+  void update_newcomers();
   /// Call it at least once per tick, and at `get_next_timer()`.
   void handle_timer();
   Time get_next_timer() const;
@@ -136,6 +139,7 @@ class UplinkSender {
   Reporter& reporter_;
   const MessageSender& sender_;
   UplinkRouter router_;
+  NewcomerThrottle newcomers_{clock_, terminals_, reviews_, congestion_, admissions_};
   TokenBucket partial_batches_{congestion_.get_limits().partial_batches};
   std::map<RegionId, RegionQueues> regions_;
   /// When each transmitted request is due again. A user's `next_transmission` names its valid

@@ -100,14 +100,14 @@ TEST_F(Admission, AcceptsTheAcknowledgementThatFollowsATimeoutRefusal) {
   send_answer({.user = user, .sequence = 1});
   send_answer(timeout);
   run_until(1s);
-  EXPECT_THAT(get_events(), ElementsAre(request, refused, admitted, voided));
+  EXPECT_THAT(get_events(), ElementsAre(queued, request, refused, admitted, voided));
   EXPECT_EQ(group.get_metrics().at("admitted_users"), 1);
 }
 
 TEST_F(Admission, RecordsACommittedRefusalThatFollowsTheAcknowledgement) {
   send_answer({.user = user, .sequence = 1});
   send_answer({user, 1, AnswerKind::refused, AdmissionReason::no_capacity, {}, 500});
-  EXPECT_THAT(get_events(), ElementsAre(request, admitted, refused));
+  EXPECT_THAT(get_events(), ElementsAre(queued, request, admitted, refused));
 }
 
 TEST_F(Admission, ReleasesAfterATimeoutRefusal) {
@@ -141,7 +141,8 @@ TEST_F(Admission, RetriesARefusalWithTheNextSequenceAndIgnoresItsDuplicate) {
   send_answer({.user = user, .sequence = 2});
   send_answer(refusal);
   run_until(40s);
-  EXPECT_THAT(get_events(), ElementsAre(request, refused, request, admitted, refused));
+  EXPECT_THAT(get_events(),
+              ElementsAre(queued, request, refused, queued, request, admitted, refused));
   EXPECT_EQ(group.get_metrics().at("admitted_users"), 1);
   EXPECT_EQ(group.get_metrics().at("refused_users"), 0);
 }
@@ -156,7 +157,7 @@ TEST_F(Admission, ReleaseDuringAnUnansweredRequestEndsReleased) {
   ASSERT_EQ(requests.size(), 3);
   EXPECT_TRUE(requests[2].row.release);
   EXPECT_EQ(requests[2].row.sequence, 2);
-  EXPECT_THAT(get_events(), ElementsAre(request, released, admitted));
+  EXPECT_THAT(get_events(), ElementsAre(queued, request, released, admitted));
   EXPECT_EQ(group.get_metrics().at("admitted_users"), 0);
   EXPECT_FALSE(context.grants.at(0).adopted);
 }
@@ -207,7 +208,7 @@ TEST_F(Admission, NeitherSendsNorReceivesWithoutSignal) {
   radio.cqis.fill(0);
   send_answer({.user = user, .sequence = 1});
   run_until(5s);
-  EXPECT_THAT(get_events(), ElementsAre(request));
+  EXPECT_THAT(get_events(), ElementsAre(queued, request));
   radio.cqis[2] = 1;
   run_until(5200ms);
   EXPECT_EQ(requests.at(1).node, AccessNodeId{2});
@@ -216,7 +217,7 @@ TEST_F(Admission, NeitherSendsNorReceivesWithoutSignal) {
 class Flood : public GroupFixture {
  protected:
   static constexpr std::uint32_t user_count = 20'000;
-  Flood() : GroupFixture({}, user_count) {}
+  Flood() : GroupFixture(make_unthrottled_tunables(), user_count) {}
 };
 
 TEST_F(Flood, IsRepeatedInTimeByAHostThatIsBehindItsInput) {

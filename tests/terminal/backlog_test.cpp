@@ -9,7 +9,7 @@ constexpr ServiceTerms minimum_terms{.min_rate_bps = 16'000};
 /// The users from `first_minimum_index` on have a minimum, and all have a standby on node 0.
 class BacklogTest : public GroupFixture {
  protected:
-  BacklogTest() : GroupFixture({}, user_count) {}
+  BacklogTest() : GroupFixture(make_unthrottled_tunables(), user_count) {}
 
   void admit_users(std::uint32_t first_minimum_index) {
     const auto get_terms = [&](std::uint32_t index) {

@@ -102,6 +102,13 @@ MATCHER_P2(IsClaim, node_index, kind, "") {
   return arg.node == to_id<AccessNodeId>(node_index) && arg.row.kind == kind;
 }
 
+/// Lets all users send their first requests in the same epoch.
+inline Tunables make_unthrottled_tunables() {
+  Tunables tunables;
+  tunables.load_limits.initial_request_window = 10'000'000;
+  return tunables;
+}
+
 class GroupFixture : public testing::Test {
  protected:
   explicit GroupFixture(const Tunables& tunables = {}, std::uint32_t user_count = 2)

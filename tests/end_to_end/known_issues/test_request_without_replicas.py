@@ -29,7 +29,7 @@ def test_request_is_answered(run_skylease: Callable, tmp_path: Path, kill_count:
     output_directory = tmp_path / "output"
     run_skylease("simulate", scenario_path, "--output", output_directory)
     rows = export_table(run_skylease, output_directory, "admissions")
-    assert rows[0]["event"] == "request"
+    assert rows[0]["event"] == "queued"
     deadline_ms = float(rows[0]["time_ms"]) + 5000
     assert_promise(
         any(row["event"] == "refused" and float(row["time_ms"]) <= deadline_ms for row in rows),

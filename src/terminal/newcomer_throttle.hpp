@@ -1,0 +1,82 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "terminal/admission_client.hpp"
+#include "terminal/overload_meter.hpp"
+#include "terminal/request_window.hpp"
+#include "terminal/terminal_table.hpp"
+
+namespace skylease::terminal {
+
+/// Queues the requests of newcomers until their region's `RequestWindow` has room, minimums first.
+/// One that finds none in time is refused with `overloaded`, which costs no message and no commit.
+/// See journal/newcomer-throttle.md.
+class NewcomerThrottle {
+ public:
+  /// The users whose wait has ended.
+  struct Decisions {
+    std::vector<UserId> permitted_users;
+    std::vector<UserId> refused_users;
+  };
+
+  NewcomerThrottle(const HostClock& clock, TerminalTable& terminals, const ReviewQueue& reviews,
+                   const CongestionMonitor& congestion, AdmissionClient& admissions)
+      : clock_(clock),
+        terminals_(terminals),
+        reviews_(reviews),
+        limits_(congestion.get_limits()),
+        admissions_(admissions),
+        host_meter_(clock, congestion) {}
+
+  /// Returns true if the due request of the newcomer `terminal` may be sent, and else queues it.
+  bool try_permit_request(Terminal& terminal);
+  /// A batch to `region` had its receipt after `delay`.
+  void add_receipt_delay(RegionId region, Duration delay) {
+    get_region(region).meter.add_receipt_delay(delay);
+  }
+  /// Once per epoch, updates the windows and ends the waits that it can.
+  Decisions handle_timer();
+  Metrics get_metrics() const;
+
+ private:
+  /// In order of precedence.
+  enum RequestClass : std::uint8_t { minimum, best_effort, class_count };
+
+  struct Entry {
+    UserId user{};
+    Time time{};  ///< When it was queued or permitted.
+  };
+
+  struct RegionState {
+    RequestWindow window;
+    RegionOverloadMeter meter;
+    std::array<std::deque<Entry>, class_count> queues;
+    std::array<std::vector<Entry>, class_count> undecided;
+    std::size_t epoch_permit_count = 0;
+    Time next_log_time = initial_time;
+  };
+
+  RegionState& get_region(RegionId region);
+  bool has_room(const RegionState& region, RequestClass request_class) const;
+  void permit_request(Terminal& terminal, RegionState& region, RequestClass request_class);
+  void process_queue(RegionState& region, RequestClass request_class, Decisions& decisions);
+  /// Returns how many entries it has removed.
+  std::size_t remove_decided_requests(std::vector<Entry>& entries);
+  void log_state(RegionId id, RegionState& region) const;
+
+  const HostClock& clock_;
+  TerminalTable& terminals_;
+  const ReviewQueue& reviews_;
+  const LoadLimits& limits_;
+  AdmissionClient& admissions_;
+  HostOverloadMeter host_meter_;
+  std::map<RegionId, RegionState> regions_;
+  Time next_update_time_ = initial_time;
+  std::uint64_t refusal_count_ = 0;
+};
+
+}  // namespace skylease::terminal

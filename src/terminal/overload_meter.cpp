@@ -1,0 +1,67 @@
+#include "terminal/overload_meter.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace skylease::terminal {
+namespace {
+
+/// The delays at which the overload is 0 and 1. See journal/newcomer-throttle.md.
+struct DelayRange {
+  double get_overload(Duration delay) const {
+    return std::max(to_seconds(delay - idle) / to_seconds(limit - idle), 0.0);
+  }
+
+  Duration idle;
+  Duration limit;
+};
+
+/// From when a map is due until this host applies it, as a mean over all links.
+constexpr DelayRange map_delays{0ms, 25ms};
+/// For how much of an epoch this host is behind its timer or input.
+constexpr DelayRange stall_durations{0ms, 30ms};
+constexpr DelayRange review_delays{20ms, 120ms};
+/// Beyond the round trip. A receipt can wait for an epoch at its access node.
+constexpr DelayRange receipt_delays{0ms, 130ms};
+constexpr DelayRange leader_backlogs{0ms, 800ms};
+/// Per epoch, of a measurement that is not renewed.
+constexpr double overload_decay = 0.95;
+constexpr double link_count_decay = 0.99;
+
+}  // namespace
+
+double HostOverloadMeter::take_sample(Duration review_delay) {
+  const Duration interval = std::max<Duration>(
+      clock_.get_time() - std::exchange(sample_time_, clock_.get_time()), epoch_duration);
+  const Duration stall_duration = clock_.get_stall_duration() -
+                                  std::exchange(total_stall_duration_, clock_.get_stall_duration());
+  const CongestionMonitor::MapTotals& totals = congestion_.get_map_totals();
+  const CongestionMonitor::MapTotals previous = std::exchange(map_totals_, totals);
+  const std::int64_t link_count = totals.link_count - previous.link_count;
+  link_count_ = std::max(link_count_ * link_count_decay,
+                         static_cast<double>(link_count * epoch_duration / interval));
+  map_delay_ = (totals.delay - previous.delay) / std::max<std::int64_t>(link_count, 1);
+  stall_duration_ = stall_duration * epoch_duration.count() / interval.count();
+  review_delay_ = review_delay;
+  return std::max({map_delays.get_overload(map_delay_), review_delays.get_overload(review_delay_),
+                   stall_durations.get_overload(stall_duration_)});
+}
+
+std::string HostOverloadMeter::describe_sample() const {
+  return fmt::format("maps were {} ms late and reviews {} ms, and the host stalled for {} ms",
+                     map_delay_ / 1ms, review_delay_ / 1ms, stall_duration_ / 1ms);
+}
+
+double RegionOverloadMeter::take_sample(Duration leader_backlog) {
+  const Duration delay = std::exchange(epoch_delay_, Duration::max());
+  // Missing receipts can be those of a failure. They stop the decisions, and so the window.
+  if (delay == Duration::max()) return overload_ *= overload_decay;
+  shortest_delay_ = std::min(shortest_delay_, delay);
+  const Duration round_trip = std::max(shortest_delay_, max_round_trip);
+  return overload_ = std::max(receipt_delays.get_overload(delay - round_trip),
+                              leader_backlogs.get_overload(leader_backlog));
+}
+
+}  // namespace skylease::terminal

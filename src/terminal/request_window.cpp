@@ -1,0 +1,48 @@
+#include "terminal/request_window.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace skylease::terminal {
+namespace {
+
+/// A closed window needs a few epochs without overload before it admits again.
+constexpr double min_size = 0.5;
+/// Up to this size the window grows with time, because it has too few decisions.
+constexpr double max_probing_size = 64;
+/// Without overload, each decision adds this many slots.
+constexpr double max_gain = 1.5;
+/// Per epoch. It keeps a short gap between two overloads from opening the window.
+constexpr double overload_decay = 0.95;
+/// An unused window returns to its initial size by this factor per epoch.
+constexpr double idle_decay = 0.97;
+
+}  // namespace
+
+double RequestWindow::get_lasting_overload() const {
+  auto sorted = samples_;
+  std::ranges::sort(sorted);
+  return sorted[sorted.size() / 2];
+}
+
+void RequestWindow::update_size(double overload, std::size_t decided_count, bool is_limiting) {
+  samples_[sample_count_++ % samples_.size()] = overload;
+  const double lasting_overload = get_lasting_overload();
+  if (lasting_overload > 1) {
+    size_ = std::max(size_ * std::exp2(-std::min(2 * (lasting_overload - 1), 1.0)), min_size);
+    recent_overload_ = 1;
+    return;
+  }
+  recent_overload_ *= overload_decay;
+  const double margin = std::max(1 - std::max({overload, lasting_overload, recent_overload_}), 0.0);
+  const double gain = max_gain * margin * margin;
+  if (!is_limiting && size_ >= initial_size_) {
+    size_ = std::max(size_ * idle_decay, initial_size_);
+  } else if (!is_limiting || size_ < max_probing_size) {
+    size_ *= std::exp2(std::min(gain, 1.0) * 0.6);
+  } else {
+    size_ += gain * static_cast<double>(decided_count);
+  }
+}
+
+}  // namespace skylease::terminal
