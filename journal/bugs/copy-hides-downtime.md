@@ -6,6 +6,6 @@
 
 **Fix.** The launcher stores cluster time there, and ignores a value above the current cluster time, which every Unix time of a copy is.
 
-**What remains.** A copy of a directory that crashed on a full disk loses that time, so the service since the disk filled counts as downtime.
+A copy of a directory that crashed on a full disk still lost that time, so the service since the disk filled counted as downtime. The launcher now also keeps the time in the name of an empty file, `ran-at-SECONDS`, which needs no free block.
 
-**Test.** `test_downtime_before_a_copy_with_new_modification_times_is_an_outage`.
+**Test.** `test_downtime_before_a_copy_with_new_modification_times_is_an_outage`, `test_service_on_a_full_disk_is_no_downtime_in_a_copy`.

@@ -126,6 +126,24 @@ def test_downtime_is_an_outage_and_the_time_after_a_backup_is_unknown(program, t
         assert restored.totals.unknown_s > 4
 
 
+def test_service_on_a_full_disk_is_no_downtime_in_a_copy(program, tmp_path):
+    with start_ring(program, tmp_path) as (cluster, client):
+        user = admit_ferry(client).user
+        set_disk_full(cluster.get_status()["launcher_pid"], True)
+        run_for(cluster, 8)
+        crash_s = cluster.get_status()["time_s"]
+        cluster.kill_launcher()
+    directory = shutil.copytree(
+        cluster.directory, tmp_path / "copy", symlinks=True, copy_function=shutil.copy,
+        ignore=shutil.ignore_patterns("*.socket"))
+    with Cluster(program, directory) as copy:
+        copy.start_cluster()
+        ferry = copy.connect_client().get_terminal(user)
+        usage = wait_for_served_time(ferry, ferry.get_usage().totals.served_s + 1)
+        downtime = max(usage.outages, key=lambda outage: outage.duration_s)
+        assert downtime.start_s > crash_s - 4
+
+
 def test_service_on_a_full_disk_is_no_downtime_after_a_crash(program, tmp_path):
     with start_ring(program, tmp_path) as (cluster, client):
         user = admit_ferry(client).user

@@ -6,6 +6,8 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
+#include <charconv>
+
 #include "core/errors.hpp"
 #include "deployment/deployment.hpp"
 #include "deployment/nodes.hpp"
@@ -28,6 +30,8 @@ namespace fs = std::filesystem;
 
 constexpr const char* state_name = "state.bin";
 constexpr const char* token_key_name = "token.key";
+/// An empty file with this prefix names a second in which the launcher ran with a full disk.
+constexpr std::string_view time_marker_prefix = "ran-at-";
 constexpr Duration drain_write_timeout = 2s;
 constexpr Duration event_poll_interval = 5ms;
 
@@ -37,6 +41,30 @@ fs::path get_lock_path(const fs::path& root) { return root / "launcher.lock"; }
 fs::path get_first_start_marker_path(const fs::path& root, const HostOptions& host) {
   return root / ("first-start-" +
                  compute_digest(fmt::format("{} {}", host.name, format_utc_time(host.start_time))));
+}
+
+/// Returns the markers by their time.
+std::map<Time, fs::path> list_time_markers(const fs::path& root) {
+  std::map<Time, fs::path> markers;
+  std::error_code ignored;  // The state file has an earlier time.
+  for (fs::directory_iterator entry(root, ignored), end; entry != end; entry.increment(ignored)) {
+    const std::string name = entry->path().filename();
+    if (std::uint32_t time_s = 0;
+        name.starts_with(time_marker_prefix) &&
+        std::from_chars(name.data() + time_marker_prefix.size(), name.data() + name.size(), time_s)
+                .ec == std::errc())
+      markers[std::chrono::seconds(time_s)] = entry->path();
+  }
+  return markers;
+}
+
+/// Unlike a modification time, a name is the same in a copy of the directory.
+void replace_time_marker(const fs::path& root, Time time) {
+  const std::map<Time, fs::path> markers = list_time_markers(root);
+  const fs::path path = root / fmt::format("{}{}", time_marker_prefix, time / 1s);
+  std::error_code ignored;  // The lock file has the time too.
+  for (const auto& [marker_time, marker] : markers) fs::rename(marker, path, ignored);
+  if (markers.empty()) ::mknod(path.c_str(), S_IFREG | 0600, 0);
 }
 
 }  // namespace
@@ -334,6 +362,7 @@ void StateDirectory::record_time(Time time) {
   if (!std::ranges::all_of(results, &WriteResult::succeeded)) {
     const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {time / 1s, 0}}};
     ::futimens(lock_.get(), times.data());
+    replace_time_marker(directory_.get_root(), time);
   }
   if (writer_->is_idle()) write_state();
 }
@@ -343,7 +372,11 @@ Time StateDirectory::read_last_running_time(Time now) const {
   check_system_call(::fstat(lock_.get(), &status), "fstat");
   // `record_time` stores cluster time. Creating or copying the file stores Unix time instead.
   const std::chrono::seconds stored_time(status.st_mtim.tv_sec);
-  return stored_time > now ? get_last_time() : std::max<Time>(get_last_time(), stored_time);
+  Time time = stored_time > now ? get_last_time() : std::max<Time>(get_last_time(), stored_time);
+  for (const auto& [marker_time, marker] : list_time_markers(directory_.get_root())) {
+    if (marker_time <= now) time = std::max(time, marker_time);
+  }
+  return time;
 }
 
 void StateDirectory::write_state() {
