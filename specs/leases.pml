@@ -8,10 +8,6 @@
 #ifndef GRANT_EPOCHS
 #define GRANT_EPOCHS 3
 #endif
-/* A clock that is ahead by more than this shortens its renewals by the excess. */
-#ifndef UNSHORTENED_LEAD
-#define UNSHORTENED_LEAD 1
-#endif
 #ifndef MAX_TIME
 #define MAX_TIME 6
 #endif
@@ -22,11 +18,7 @@
 #define MAX_INCARNATION 1
 #define EPOCHS (MAX_TIME + 2 * MAX_CLOCK_ERROR + GRANT_EPOCHS)
 
-#if GRANT_EPOCHS + UNSHORTENED_LEAD > MAX_CLOCK_ERROR
-#define HORIZON_EPOCHS (GRANT_EPOCHS + UNSHORTENED_LEAD)
-#else
-#define HORIZON_EPOCHS (1 + MAX_CLOCK_ERROR)
-#endif
+#define HORIZON_EPOCHS (GRANT_EPOCHS + MAX_CLOCK_ERROR)
 
 /* A restart comes at least one epoch after the last map. */
 #ifdef WEAKEN_NO_RESTART_SILENCE
@@ -42,13 +34,6 @@
 #define LAG_EPOCHS 0
 #else
 #define LAG_EPOCHS (next.epoch < time + MAX_CLOCK_ERROR -> time + MAX_CLOCK_ERROR - next.epoch : 0)
-#endif
-
-#define MAX_RENEWAL_EPOCHS (HORIZON_EPOCHS + time + MAX_CLOCK_ERROR - next.epoch)
-#ifdef WEAKEN_NO_SHORTENED_RENEWAL
-#define RENEWAL_EPOCHS GRANT_EPOCHS
-#else
-#define RENEWAL_EPOCHS (MAX_RENEWAL_EPOCHS < GRANT_EPOCHS -> MAX_RENEWAL_EPOCHS : GRANT_EPOCHS)
 #endif
 
 #ifdef WEAKEN_NO_REUSE_WAIT
@@ -153,7 +138,7 @@ inline restart_node() {
 inline draw_clock_error() {
   select (e : 0 .. 2 * MAX_CLOCK_ERROR);
   next.epoch = time + e;
-  next.renewal_epochs = RENEWAL_EPOCHS;
+  next.renewal_epochs = GRANT_EPOCHS;
   e = 0
 }
 

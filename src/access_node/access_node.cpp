@@ -26,8 +26,8 @@ namespace {
 
 constexpr Epoch no_epoch = std::numeric_limits<Epoch>::min();
 constexpr Duration max_map_spread = 75ms;
-/// The bound on a clock's lead can grow by this much before the spread has followed it.
-constexpr Duration spread_margin = 5ms;
+/// Bounds the spread plus the lead of the clock, which leaves the rest to `MapAdvance`.
+constexpr Duration max_spread_earliness = 95ms;
 
 /// Returns how long before an epoch node `id` sends its maps. Nodes differ, to spread the load.
 Duration get_map_lead(AccessNodeId id) {
@@ -49,7 +49,8 @@ class AccessNode final : public Node, public BeamInspector {
         map_lead_(get_map_lead(self_.id)),
         beacon_link_count_(options.tunables.beacon_link_count),
         startup_silence_(get_startup_silence(options.tunables)),
-        silence_start_(context.get_time()),
+        // A first start follows no incarnation that has advanced its maps.
+        silence_start_(context.get_time() - (options.first_start ? max_map_advance : 0ms)),
         next_host_request_time_(context.get_time()),
         clock_(context, options.address, options.first_start),
         paths_(self_, clock_),
@@ -57,8 +58,7 @@ class AccessNode final : public Node, public BeamInspector {
         shared_(options.tunables, network.get_payload(self_.id)),
         claims_(self_, hosts_, options.token_key, shared_.links),
         groups_(self_, shared_.links),
-        announcer_(self_, hosts_, shared_.links.get_placement(),
-                   get_max_renewal_epochs(tunables_, 0ms),
+        announcer_(self_, hosts_, shared_.links.get_placement(), get_max_renewal_epochs(tunables_),
                    [this](RegionId region) { return sessions_.at(region).get_term(); }),
         next_epoch_(get_due_epoch()) {
     if (BackhaulLimit::is_needed(self_)) backhaul_.emplace(self_, tunables_, shared_.links);
@@ -142,7 +142,7 @@ class AccessNode final : public Node, public BeamInspector {
   }
 
  private:
-  /// The grant horizon allows for a renewal of one epoch from a clock that is `max_error` ahead, so
+  /// The grant horizon allows for a map from a clock that is `max_error` ahead, so
   /// an advance can use only the part of that bound that this clock provably does not.
   Duration get_advance() const {
     const Duration lead = shared_.links.get_placement().has_contended_beam()
@@ -152,11 +152,10 @@ class AccessNode final : public Node, public BeamInspector {
         std::max({map_advance_.get_advance(), map_spread_.get_advance(), lead - map_lead_}),
         max_clock_error - clock_.get_max_lead());
   }
-  /// Spreading shortens no renewal. Preemptions on a contended beam depend on the time of its maps.
+  /// Preemptions on a contended beam depend on the time of its maps.
   Duration get_max_spread() const {
     if (shared_.links.get_placement().has_contended_beam()) return 0ms;
-    return std::clamp<Duration>(max_unshortened_earliness - spread_margin - clock_.get_max_lead(),
-                                0ms, max_map_spread);
+    return std::clamp<Duration>(max_spread_earliness - clock_.get_max_lead(), 0ms, max_map_spread);
   }
   Time get_map_time(Epoch epoch) const {
     return get_epoch_start(epoch) - map_lead_ - get_advance();
@@ -207,13 +206,10 @@ class AccessNode final : public Node, public BeamInspector {
     update_mode();
     for (auto& [region, session] : sessions_) session.expire_leases();
     announcer_.visit_silences(std::bind_front(&AccessNode::handle_silence, this));
-    // A late timer does not count, so that its jitter changes no grant.
-    const Duration earliness = clock_.get_max_lead() + std::max(get_advance(), lead - map_lead_);
     groups_.reserve_units();
     const std::vector<GrantChange> changes =
-        is_cut_off()
-            ? std::vector<GrantChange>()
-            : shared_.links.place_epoch(epoch, get_max_renewal_epochs(tunables_, earliness));
+        is_cut_off() ? std::vector<GrantChange>()
+                     : shared_.links.place_epoch(epoch, get_max_renewal_epochs(tunables_));
 
     update_interruptions();
     const std::vector<GroupGrant> turns = groups_.take_grants(changes);
@@ -399,15 +395,13 @@ class AccessNode final : public Node, public BeamInspector {
     const std::uint64_t step_count = clock_.get_step_count();
     clock_.handle_message(envelope, message);
     // After a step, the earlier grants must expire, as must those of an earlier incarnation. The
-    // clock's bounds have just proved wrong, so the silence has a further `max_error`, and allows
-    // for renewals that were not shortened.
+    // clock's bounds have just proved wrong, so the silence has a further `max_error`.
     if (clock_.get_step_count() > step_count) {
       last_epoch_ = no_epoch;
       if (last_announced_epoch_) {
         // After a step back, the announced epochs are still to come.
-        silence_start_ =
-            std::max(self_.context.get_time() + 2 * max_clock_error - max_unshortened_earliness,
-                     clock_.to_local_time(get_epoch_start(*last_announced_epoch_)));
+        silence_start_ = std::max(self_.context.get_time() + max_clock_error,
+                                  clock_.to_local_time(get_epoch_start(*last_announced_epoch_)));
       }
     }
     if (next_epoch_) next_epoch_ = std::min(*next_epoch_, get_due_epoch() + 1);

@@ -9,19 +9,16 @@
 
 namespace skylease::access_node {
 
-/// Returns the bound on a grant's renewal plus the *earliness* of its map: the time by which the
-/// node's clock can be ahead of cluster time, and the map's advance.
-constexpr Duration get_grant_horizon(const Tunables& tunables) {
-  const Epoch renewal_epochs =
-      std::max(tunables.min_rate_grant_epochs, tunables.best_effort_grant_epochs);
-  return std::max<Duration>(renewal_epochs * epoch_duration + max_unshortened_earliness,
-                            epoch_duration + max_clock_error);
+constexpr std::uint8_t get_max_renewal_epochs(const Tunables& tunables) {
+  return static_cast<std::uint8_t>(
+      std::max(tunables.min_rate_grant_epochs, tunables.best_effort_grant_epochs));
 }
 
-/// Returns the longest renewal within the horizon. `earliness` is at most `max_clock_error`.
-constexpr std::uint8_t get_max_renewal_epochs(const Tunables& tunables, Duration earliness) {
-  const Duration margin = std::clamp(earliness, max_unshortened_earliness, max_clock_error);
-  return static_cast<std::uint8_t>((get_grant_horizon(tunables) - margin) / epoch_duration);
+/// Returns the bound on a grant's renewal plus the *earliness* of its map: the time by which the
+/// node's clock can be ahead of cluster time, and the map's advance. A late node advances its maps,
+/// and needs the full renewals most, so the bound allows for both.
+constexpr Duration get_grant_horizon(const Tunables& tunables) {
+  return get_max_renewal_epochs(tunables) * epoch_duration + max_clock_error;
 }
 
 }  // namespace skylease::access_node

@@ -270,6 +270,7 @@ class GrantHorizonTest : public AccessNodeTest,
       if (hosts[0].maps.size() == map_count) continue;
       const Epoch epoch = hosts[0].maps.back().epoch();
       ASSERT_LE(epoch + get_grant(0).renewal_epochs, get_first_free_epoch(true_time, tunables));
+      ASSERT_EQ(get_grant(0).renewal_epochs, tunables.min_rate_grant_epochs);
       max_lead = std::max(max_lead, get_epoch_start(epoch) - true_time);
     }
   }

@@ -26,9 +26,7 @@ skylease_add_model_test(split split
 skylease_add_model_test(leases leases
   WEAKENED NO_REUSE_WAIT NO_RESTART_SILENCE SILENCE_IGNORES_CLOCK_ERROR SILENCE_IGNORES_LAG
     RENEW_ANY_INCARNATION)
-skylease_add_model_test(shortened_leases leases BOUNDS UNSHORTENED_LEAD=0
-  WEAKENED NO_SHORTENED_RENEWAL)
-skylease_add_model_test(leases_of_one_epoch leases BOUNDS UNSHORTENED_LEAD=0 GRANT_EPOCHS=1
+skylease_add_model_test(leases_of_one_epoch leases BOUNDS GRANT_EPOCHS=1
   WEAKENED SILENCE_IGNORES_CLOCK_ERROR)
 skylease_add_model_test(gateway_leases gateway_leases WEAKENED NO_RESTART_WAIT NO_CLOCK_MARGIN)
 skylease_add_model_test(fencing fencing
