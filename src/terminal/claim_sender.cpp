@@ -142,6 +142,17 @@ void ClaimSender::revoke_modulation(const Terminal& terminal, AccessNodeId node,
       {{terminal.user, terminal.admission.region, ClaimKind::revocation, {terms.beam, terms.cqi}}});
 }
 
+bool ClaimSender::try_claim_standby(const Terminal& terminal, AccessNodeId node) {
+  ClaimState& state = states_[terminal.user];
+  if (std::ranges::count(state.claims, node, &PendingClaim::node) > 0) return false;
+  state.standby_node = node;
+  state.standby_expiry = clock_.get_time() + restore_deadline;
+  Claim claim{terminal.user, terminal.admission.region, ClaimKind::share};
+  claim.weight = terminal.admission.terms.weight;
+  queues_[node].claims.push_back({claim, terminal.get_token()});
+  return true;
+}
+
 void ClaimSender::set_transmission_count(AccessNodeId node, int min_count) {
   int& count = queues_[node].transmission_count;
   count = std::max(count, min_count);
@@ -191,8 +202,10 @@ ClaimState ClaimSender::update_state(const Terminal& terminal) {
   for (const PreemptionNotice& notice : state.notices) {
     reviews_.schedule_review(terminal.user, get_epoch_start(notice.epoch));
   }
+  if (clock_.get_time() >= state.standby_expiry) state.standby_node.reset();
+  if (state.standby_node) reviews_.schedule_routine_review(terminal.user, state.standby_expiry);
   if (!state.claims.empty() || !state.notices.empty() || !state.rank_claims.empty() ||
-      !state.guarantee_requests.empty())
+      !state.guarantee_requests.empty() || state.standby_node)
     return state;
   states_.erase(stored);
   shrink_if_sparse(states_);

@@ -62,6 +62,9 @@ struct ClaimState {
   std::vector<GuaranteeRequest> guarantee_requests;  ///< Since the last maps.
   /// Of the latest notice, also if the terminal has since released that floor.
   Epoch preemption_epoch = initial_epoch;
+  /// The standby on this node was claimed for turns, and is kept until `standby_expiry`.
+  std::optional<AccessNodeId> standby_node;
+  Time standby_expiry{};
 
   /// Returns null if no claim on `node` is in flight or granted.
   const Claim* find_claim(AccessNodeId node) const;
@@ -90,6 +93,9 @@ class ClaimSender {
   void send_claim(const Terminal& terminal, AccessNodeId node, Claim claim);
   /// Queues the revocation of the beam and modulation of `terms`. It replaces no pending claim.
   void revoke_modulation(const Terminal& terminal, AccessNodeId node, Floor terms);
+  /// Queues the claim of a standby for turns, which needs no review. Returns false if it would
+  /// replace a pending claim on `node`.
+  bool try_claim_standby(const Terminal& terminal, AccessNodeId node);
   /// Sends the next requests to `node` several times, because a repeat would be too late.
   void add_redundancy(AccessNodeId node) { set_transmission_count(node, 3); }
   /// Notes that the queued claim on `node` states a new rank, which must reach the node.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "core/random.hpp"
 #include "core/work.hpp"
 #include "protocol/user_group.hpp"
 
@@ -12,8 +13,17 @@ namespace {
 /// Both turns lie within this many epochs of a request, unless they wait for units.
 constexpr Epoch turn_horizon_epochs = 3 + grant_confirmation_epochs;
 
+/// This many consecutive users choose the same new standby, and so share signals and rows.
+constexpr std::uint32_t users_per_standby_choice = 64;
+/// A new standby stays in view for at least this long. A power of two.
+constexpr Epoch standby_horizon_epochs = 32;
+
 /// True if the node serves, and any missing map is not overdue by enough to count as a silence.
 bool is_running(const NodeState& node) { return node.is_serving() && !node.has_caused_recoveries; }
+
+bool has_punctual_maps(const NodeState& node, Epoch epoch) {
+  return is_renewing(node) && (node.lapses.empty() || node.lapses.back().start_epoch < epoch);
+}
 
 }  // namespace
 
@@ -51,8 +61,35 @@ bool GroupClaimer::try_request_turns(const Terminal& terminal, unsigned attempt)
   return false;
 }
 
+bool GroupClaimer::try_request_unlinked_turns(const Terminal& terminal, unsigned attempt) {
+  const auto occupies_slot = [&](const Link& link) {
+    return link.held && nodes_.get_node(link.node).is_serving();
+  };
+  if (!terminal.get_token() || terminal.admission.is_changing ||
+      std::ranges::count_if(terminal.links, occupies_slot) >= terminal.admission.terms.max_links)
+    return false;
+  const UserId user = terminal.user;
+  const Epoch epoch = clock_.get_current_epoch();
+  std::vector<AccessNodeId> nodes = radio_.find_candidate_nodes(user);
+  std::erase_if(nodes, [&](AccessNodeId node) {
+    return !has_punctual_maps(nodes_.get_node(node), epoch) || terminal.find_link(node);
+  });
+  // Candidates can be out of view, so a rotation would favour the ones that follow those.
+  const std::uint64_t seed = std::uint64_t{to_index(user) / users_per_standby_choice} << 32;
+  for (std::uint64_t draw = seed + (attempt << 16); !nodes.empty(); ++draw, nodes.pop_back()) {
+    const AccessNodeId node = std::exchange(nodes[mix_bits(draw) % nodes.size()], nodes.back());
+    if (!radio_.has_signal(user, node, get_test_epoch(epoch, standby_horizon_epochs))) continue;
+    const std::optional<BeamIndex> beam = find_lasting_beam(user, node);
+    if (!beam || !claims_.try_claim_standby(terminal, node)) continue;
+    queue_request(user, node, *beam);
+    return true;
+  }
+  return false;
+}
+
 void GroupClaimer::flush_requests() {
   if (requests_.empty() || clock_.get_time() < next_flush_) return;
+  claims_.flush_requests();
   for (auto& [node, beams] : std::exchange(requests_, {})) {
     wire::Message message;
     std::size_t byte_count = 0;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "terminal/claim_sender.hpp"
 #include "terminal/message_sender.hpp"
 #include "terminal/node_table.hpp"
 #include "terminal/terminal_table.hpp"
@@ -31,17 +32,22 @@ class GroupClaimer {
   using TurnCallback = std::function<void(Terminal&, const GrantRecord&)>;
 
   GroupClaimer(const HostClock& clock, Radio& radio, TerminalTable& terminals,
-               const NodeTable& nodes, const MessageSender& sender, NodeContext& context)
+               const NodeTable& nodes, const MessageSender& sender, ClaimSender& claims,
+               NodeContext& context)
       : clock_(clock),
         radio_(radio),
         terminals_(terminals),
         nodes_(nodes),
         sender_(sender),
+        claims_(claims),
         context_(context) {}
 
   /// Queues a request. Returns false if the terminal holds no standby that can carry its turns.
   /// Each `attempt` starts at another link.
   bool try_request_turns(const Terminal& terminal, unsigned attempt);
+  /// Queues the claim of a new standby, and a request on it. It needs no survey and no review.
+  /// Returns false if the terminal has no free slot, or hears no further node with punctual maps.
+  bool try_request_unlinked_turns(const Terminal& terminal, unsigned attempt);
   /// Sends the queued requests, once per epoch.
   void flush_requests();
   /// Keeps `grant` until its epoch has begun.
@@ -68,6 +74,7 @@ class GroupClaimer {
   TerminalTable& terminals_;
   const NodeTable& nodes_;
   const MessageSender& sender_;
+  ClaimSender& claims_;
   NodeContext& context_;
   std::map<AccessNodeId, std::map<BeamIndex, std::vector<UserId>>> requests_;
   Time next_flush_ = initial_time;

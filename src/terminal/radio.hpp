@@ -72,6 +72,13 @@ class Radio {
   /// Returns a superset of the access nodes that the terminal hears in the current epoch.
   virtual std::vector<AccessNodeId> find_candidate_nodes(UserId user) = 0;
 
+  /// True if the signal of `node` was lost in an epoch from `first_epoch` on, and has returned. A
+  /// host can be late to observe, so a radio latches the losses of at least the last 2 s. A false
+  /// positive costs only a recovery.
+  virtual bool has_past_signal_loss(UserId /*user*/, AccessNodeId /*node*/, Epoch /*first_epoch*/) {
+    return false;
+  }
+
   /// Returns the lowest CQI of `beam` in the epochs [first_epoch, last_epoch]. Within one tile the
   /// signal of a pass has one maximum, so the ends of the interval suffice.
   Cqi get_lowest_cqi(UserId user, AccessNodeId node, BeamIndex beam, Epoch first_epoch,

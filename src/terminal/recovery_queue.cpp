@@ -244,7 +244,8 @@ bool RecoveryQueue::request_recovery(Terminal& terminal) {
 
 bool RecoveryQueue::has_missed_drop(const Terminal& terminal, const Link& link, Time time) const {
   time = std::max({time, link.start - 1us, terminal.recovery_time - 1us});
-  return nodes_.get_node(link.node).interruption_time > time;
+  return nodes_.get_node(link.node).interruption_time > time ||
+         radio_.has_past_signal_loss(terminal.user, link.node, get_epoch(time) + 1);
 }
 
 void RecoveryQueue::start_recovery(Terminal& terminal) {

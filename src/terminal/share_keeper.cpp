@@ -224,7 +224,9 @@ void ShareKeeper::release_claims(const Terminal& terminal, const ClaimState& cla
   };
   bool needs_standby = terminal.is_admitted() && std::ranges::none_of(terminal.links, remains);
   for (const Link& link : terminal.links) {
-    if (&link == kept_link || !is_managed(terminal, link) || claims.find_claim(link.node)) continue;
+    if (&link == kept_link || !is_managed(terminal, link) || claims.find_claim(link.node) ||
+        (claims.standby_node == link.node && link.grant.cqi == 0))
+      continue;
     const bool ends_by_itself = terminal.is_admitted() && link.held &&
                                 terminal.claimed_demand_bps == 0 && link.grant.cqi > 0 &&
                                 link.grant.floor.kind == FloorKind::none &&

@@ -190,6 +190,8 @@ class TerminalGroup : public Node {
   NodeTable nodes_;
   LinkAssessor assessor_;
   LinkRecorder recorder_;
+  RoomCache rooms_;
+  ClaimSender claims_;
   GroupClaimer groups_;
   RecoveryQueue recoveries_;
   LinkTable links_;
@@ -199,10 +201,8 @@ class TerminalGroup : public Node {
   MapReceiver maps_;
   BeaconMonitor beacons_;
   UplinkSender uplink_;
-  RoomCache rooms_;
   BeamSurvey floor_survey_;
   BeamSurvey share_survey_;
-  ClaimSender claims_;
   FloorClaimer floor_claimer_;
   FloorSearcher floor_searcher_;
   FloorKeeper floors_;

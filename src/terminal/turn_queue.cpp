@@ -13,6 +13,8 @@ constexpr Duration request_slice_duration = 3 * max_slice_duration;
 /// Lets the host handle its input between two slices.
 constexpr Duration slice_pause = 500us;
 constexpr int max_miss_count = 2;
+/// From this attempt on, or after `max_miss_count` denials, a new standby precedes the held links.
+constexpr int first_unlinked_attempt = 3;
 /// By then the deadline has passed, and only the owner's recovery continues.
 constexpr int max_attempt_count = 2 * restore_deadline / turn_timeout;
 
@@ -76,9 +78,16 @@ void TurnQueue::start_timeout(UserId user) {
   timeouts_.push_back({clock_.get_time() + turn_timeout, user, get_state(user).generation});
 }
 
+// The first attempt claims no standby, because the nodes of the held links can be about to return.
 bool TurnQueue::try_request_turns(const Terminal& terminal, const UserState& state) {
-  return (state.attempt_count > 0 || !state.is_delayed) &&
-         groups_.try_request_turns(terminal, state.attempt_count);
+  const unsigned attempt = state.attempt_count;
+  if (attempt >= first_unlinked_attempt || state.denial_count >= max_miss_count) {
+    return groups_.try_request_unlinked_turns(terminal, attempt) ||
+           groups_.try_request_turns(terminal, attempt);
+  }
+  if (attempt == 0) return !state.is_delayed && groups_.try_request_turns(terminal, attempt);
+  return groups_.try_request_turns(terminal, attempt) ||
+         groups_.try_request_unlinked_turns(terminal, attempt);
 }
 
 void TurnQueue::start_attempt(Terminal& terminal) {

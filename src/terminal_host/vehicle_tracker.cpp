@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ranges>
 #include <span>
+#include <utility>
 
 #include "core/random.hpp"
 #include "core/timing.hpp"
@@ -87,13 +88,14 @@ void VehicleTracker::update_vehicle(Vehicle& vehicle, Epoch epoch) {
       vehicle.tile = get_tile(vehicle.position);
       vehicle.tile_centre = get_tile_centre(vehicle.tile);
     }
-    vehicle.expiry_epoch = update_fade(vehicle, epoch);
+    vehicle.expiry_epoch = update_fade(vehicle, vehicle.expiry_epoch, epoch);
     return;
   }
   Motion& motion = *vehicle.motion;
   if (motion.is_external) vehicle.position = world_.get_position(vehicle.user, epoch);
   if (epoch >= motion.tile_expiry_epoch) update_tile(vehicle, epoch);
-  if (epoch >= motion.fade_expiry_epoch) motion.fade_expiry_epoch = update_fade(vehicle, epoch);
+  if (epoch >= motion.fade_expiry_epoch)
+    motion.fade_expiry_epoch = update_fade(vehicle, motion.fade_expiry_epoch, epoch);
   if (epoch >= motion.cell_expiry_epoch) update_cell_proximity(vehicle, epoch);
   if (epoch < motion.move_epoch) motion.expire_at(motion.move_epoch);
   vehicle.expiry_epoch =
@@ -132,7 +134,7 @@ void VehicleTracker::update_tile(Vehicle& vehicle, Epoch epoch) const {
 
 void VehicleTracker::locate_fades(Epoch epoch) {
   fades_epoch_ = epoch;
-  active_fades_ = world_.get_active_fades(epoch);
+  active_fades_.erase(active_fades_.begin(), active_fades_.lower_bound(epoch - fade_memory_epochs));
   remaining_fades_.clear();
   for (const FadeSpec& spec : world_.get_fades()) {
     const Epoch start_epoch = round_up_to_epoch(spec.start);
@@ -143,10 +145,37 @@ void VehicleTracker::locate_fades(Epoch epoch) {
   }
 }
 
-Epoch VehicleTracker::update_fade(Vehicle& vehicle, Epoch epoch) {
+const std::vector<ActiveFade>& VehicleTracker::get_active_fades(Epoch epoch) {
+  const auto [entry, is_new] = active_fades_.try_emplace(epoch);
+  if (is_new) entry->second = world_.get_active_fades(epoch);
+  return entry->second;
+}
+
+void VehicleTracker::latch_past_fades(Vehicle& vehicle, Fade previous_fade, Epoch skipped_epoch,
+                                      Epoch epoch) {
+  const auto get_depth_db = [](const Fade& fade) {
+    return fade.blocked ? std::numeric_limits<float>::infinity()
+                        : static_cast<float>(fade.rain_loss_db);
+  };
+  const auto latch_fade = [&](const Fade& fade, Epoch last_epoch) {
+    if (get_depth_db(fade) <= get_depth_db(vehicle.fade)) return;
+    PastFade& past = vehicle.past_fade;
+    if (past.last_epoch < last_epoch - fade_memory_epochs) past = {};
+    past = {std::max(past.rain_loss_db, get_depth_db(fade)), last_epoch};
+  };
+  if (previous_fade != vehicle.fade) vehicle.fade_start_epoch = std::min(skipped_epoch, epoch);
+  latch_fade(previous_fade, skipped_epoch - 1);
+  for (Epoch each = std::max(skipped_epoch, epoch - fade_memory_epochs); each < epoch; ++each)
+    latch_fade(get_fade(get_active_fades(each), get_position(vehicle, each)), each);
+}
+
+Epoch VehicleTracker::update_fade(Vehicle& vehicle, Epoch skipped_epoch, Epoch epoch) {
   if (fades_epoch_ != epoch) locate_fades(epoch);
-  const Vec3& position = get_position(vehicle, epoch);
-  vehicle.fade = get_fade(active_fades_, position);
+  const Vec3 position = get_position(vehicle, epoch);
+  const Fade previous_fade =
+      std::exchange(vehicle.fade, get_fade(get_active_fades(epoch), position));
+  if (skipped_epoch != Motion::expired)
+    latch_past_fades(vehicle, previous_fade, skipped_epoch, epoch);
   const float speed_km_per_epoch = vehicle.get_motion().speed_km_per_epoch;
   Epoch expiry_epoch = epoch + unlimited_epochs;
   for (const RemainingFade& fade : remaining_fades_) {

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <cmath>
 #include <limits>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "core/timing.hpp"
 #include "topology/network.hpp"
 #include "world/world.hpp"
 
@@ -33,10 +36,22 @@ struct Motion {
   void expire_at(Epoch epoch) { tile_expiry_epoch = fade_expiry_epoch = cell_expiry_epoch = epoch; }
 };
 
+inline constexpr Epoch fade_memory_epochs = restore_deadline / epoch_duration;
+
+/// The deepest of the recent fades that have ended.
+struct PastFade {
+  float rain_loss_db = 0;  ///< Infinite for a blockage.
+  ShortEpoch last_epoch = -1;
+
+  Fade get_fade() const { return {rain_loss_db, std::isinf(rain_loss_db)}; }
+};
+
 /// The true position and fade of the users of one vehicle. A fixed user has its own.
 struct Vehicle {
   Vec3 tile_centre;
   Fade fade;
+  PastFade past_fade;
+  ShortEpoch fade_start_epoch = -1;      ///< `fade` began no earlier.
   Epoch expiry_epoch = Motion::expired;  ///< When the tile, the fade or the cells can change.
   Vec3 position;
   UserId user{};  ///< Any of its users.
@@ -69,8 +84,11 @@ class VehicleTracker {
   };
 
   void update_tile(Vehicle& vehicle, Epoch epoch) const;
-  /// Returns the epoch in which the fade can next change.
-  Epoch update_fade(Vehicle& vehicle, Epoch epoch);
+  /// Returns the epoch in which the fade can next change. `skipped_epoch` is the previous result.
+  Epoch update_fade(Vehicle& vehicle, Epoch skipped_epoch, Epoch epoch);
+  /// Latches `previous_fade`, which held until `skipped_epoch`, and the fades from then to `epoch`.
+  void latch_past_fades(Vehicle& vehicle, Fade previous_fade, Epoch skipped_epoch, Epoch epoch);
+  const std::vector<ActiveFade>& get_active_fades(Epoch epoch);
   void update_cell_proximity(Vehicle& vehicle, Epoch epoch) const;
   void note_cell_entry(Vehicle& vehicle, const GroundCell& cell, Epoch epoch) const;
   void locate_fades(Epoch epoch);
@@ -78,7 +96,7 @@ class VehicleTracker {
   const Network& network_;
   const World& world_;
   std::optional<Epoch> fades_epoch_;
-  std::vector<ActiveFade> active_fades_;
+  std::map<Epoch, std::vector<ActiveFade>> active_fades_;  ///< Of recent epochs.
   std::vector<RemainingFade> remaining_fades_;
 };
 

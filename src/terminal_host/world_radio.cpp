@@ -257,6 +257,28 @@ bool WorldRadio::has_lasting_signal(UserId user, AccessNodeId node, Epoch epoch,
   return true;
 }
 
+bool WorldRadio::has_past_signal_loss(UserId user, AccessNodeId node, Epoch first_epoch) {
+  const Vehicle& vehicle = get_vehicle(user);
+  const auto has_loss = [&](const Fade& fade, Epoch start_epoch, Epoch last_epoch) {
+    if (last_epoch < start_epoch || fade == Fade{}) return false;
+    if (fade.blocked || !network_.is_satellite(node)) return fade.blocked;
+    start_epoch = std::max(start_epoch, epoch_ - fade_memory_epochs);
+    for (Epoch epoch = last_epoch; epoch >= start_epoch; --epoch) {
+      const double snr_db =
+          signals_.compute_snr_db(make_query(vehicle, node, terminal::all_beams, epoch));
+      const Cqi cqi = get_true_satellite_cqi(snr_db, get_antenna(user).loss_db, fade);
+      if (cqi == 0) return true;
+      // A strong signal cannot have been lost within the same avoidance interval.
+      if (cqi >= terminal::dip_tolerant_cqi) epoch = get_interval_start(epoch);
+    }
+    return false;
+  };
+  // A rising satellite can also have returned while the present fade lasts.
+  return has_loss(vehicle.past_fade.get_fade(), first_epoch, vehicle.past_fade.last_epoch) ||
+         (vehicle.fade_start_epoch >= first_epoch &&
+          has_loss(vehicle.fade, vehicle.fade_start_epoch, epoch_ - 1));
+}
+
 std::vector<AccessNodeId> WorldRadio::find_candidate_nodes(UserId user) {
   const Vehicle& vehicle = get_vehicle(user);
   if (vehicle.fade.blocked) return {};

@@ -48,6 +48,7 @@ class WorldRadio : public terminal::Radio {
   std::vector<AccessNodeId> find_candidate_nodes(UserId user) override;
   bool has_signal(UserId user, AccessNodeId node, Epoch epoch) override;
   bool has_lasting_signal(UserId user, AccessNodeId node, Epoch epoch, Epoch last_epoch) override;
+  bool has_past_signal_loss(UserId user, AccessNodeId node, Epoch first_epoch) override;
 
  private:
   struct alignas(32) Antenna {

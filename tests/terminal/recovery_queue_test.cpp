@@ -122,6 +122,25 @@ TEST_F(RecoveryQueueTest, IdleUsersKeepTheirLinksToOneLateNode) {
   EXPECT_THAT(claims, testing::IsEmpty());
 }
 
+TEST_F(RecoveryQueueTest, UsersWithoutALinkClaimAStandbyForTheirTurns) {
+  renew_links(all_nodes, 3, 5);
+  renew_links({1, 2, 3}, 6, 12);
+  std::array<std::set<UserId>, node_count> claiming_users;
+  for (const auto& claim : claims) {
+    ASSERT_EQ(claim.row.cap_units, 0);
+    claiming_users[to_index(claim.node)].insert(claim.row.user);
+  }
+  for (const int node_index : {1, 2, 3})
+    EXPECT_GT(claiming_users[node_index].size(), idle_user_count / node_count / 6);
+  std::size_t request_count = 0;
+  for (const auto& request : group_requests) {
+    const std::vector<UserId> users = decode_group(request.row).value();
+    request_count += users.size();
+    ASSERT_TRUE(std::ranges::includes(claiming_users[to_index(request.node)], users));
+  }
+  EXPECT_EQ(request_count, idle_user_count / node_count);
+}
+
 TEST_F(RecoveryQueueTest, UsersWithoutATurnClaimOnTheBeamsWithRoom) {
   rooms[0] = make_room(100);
   for (const int node_index : {1, 2, 3}) rooms[node_index] = make_room(units_per_beam);
