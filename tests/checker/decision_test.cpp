@@ -167,6 +167,7 @@ class CellExitTest : public DecisionTest {
     }
     if (!booking_list.empty())
       run.world.get_external_users().add_bookings({.booking_list = booking_list});
+    if (later_bookings) run.world.get_external_users().add_bookings(*later_bookings);
     const Verdict verdict =
         check_history(run.scenario, run.network, run.world, run.history, Threading::single_thread);
     return nlohmann::json::parse(verdict.report_json)["violations"]["lost_admission"];
@@ -179,6 +180,7 @@ class CellExitTest : public DecisionTest {
   }
 
   std::string booking_list;
+  std::optional<BookingRecord> later_bookings;
 };
 
 TEST_F(CellExitTest, OnlyAMoveOutOfACellLowersTheRankOfACustomer) {
@@ -204,6 +206,26 @@ TEST_F(CellExitTest, EndOfABookingLowersTheRankWithoutAMove) {
   EXPECT_EQ(count_lost_admissions({{0, 45}}), 0);
   book_area(130);
   EXPECT_EQ(count_lost_admissions({{0, 45}}), 1);
+}
+
+TEST_F(CellExitTest, BookingThatArrivesAfterTheEndOfTheLastOneDoesNotCoverThatEnd) {
+  scenario.populations[0].external = true;
+  book_area(100);
+  later_bookings = make_booking_record(0, {5, end_epoch}, min_rate_bps);
+  later_bookings->epoch = 99;
+  EXPECT_EQ(count_lost_admissions({{0, 45}}), 0);
+  later_bookings->epoch = 98;
+  EXPECT_EQ(count_lost_admissions({{0, 45}}), 1);
+}
+
+TEST_F(CellExitTest, CancellationInTheFirstEpochOfABookingLowersTheRank) {
+  scenario.populations[0].external = true;
+  book_area(end_epoch);
+  later_bookings = BookingRecord{.epoch = 99};
+  for (const Epoch start_epoch : {99, 101}) {
+    booking_list = make_booking_record(0, {start_epoch, end_epoch}, min_rate_bps).booking_list;
+    EXPECT_EQ(count_lost_admissions({{0, 45}}), start_epoch == 101);
+  }
 }
 
 TEST_F(CellExitTest, VehicleThatBooksItsRouteKeepsItsRankInAnotherTile) {

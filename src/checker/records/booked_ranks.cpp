@@ -51,23 +51,41 @@ BookedRanks::BookedRanks(const World& world, UserId user,
 std::optional<Epoch> BookedRanks::find_booked_epoch(Epoch epoch) const {
   if (epoch < route_end_epoch_) return 0;
   const auto* const list = find_step(lists_, epoch);
-  if (list == nullptr) return std::nullopt;
+  return list == nullptr ? std::nullopt : find_booked_epoch(**list, epoch);
+}
+
+std::optional<Epoch> BookedRanks::find_booked_epoch(const wire::BookingList& list,
+                                                    Epoch epoch) const {
   const ServiceTerms* const terms = find_step(terms_, epoch);
   const std::uint32_t rank_epoch = customer::find_booked_epoch(
-      **list, terms ? *terms : ServiceTerms{}, world_.get_position(user_, epoch), epoch);
+      list, terms ? *terms : ServiceTerms{}, world_.get_position(user_, epoch), epoch);
   return rank_epoch > 0 ? std::optional<Epoch>(rank_epoch) : std::nullopt;
+}
+
+std::vector<bool> BookedRanks::test_lists(Epoch epoch, Epoch rank_epoch) const {
+  if (epoch < route_end_epoch_) return {rank_epoch >= 0};
+  std::vector<bool> results;
+  auto step = std::ranges::upper_bound(lists_, epoch, {}, &decltype(lists_)::value_type::first);
+  do {
+    if (step == lists_.begin()) {
+      results.push_back(false);
+      break;
+    }
+    const std::optional<Epoch> booked_epoch = find_booked_epoch(*(--step)->second, epoch);
+    results.push_back(booked_epoch && *booked_epoch <= rank_epoch);
+  } while (step->first >= epoch - 1);
+  return results;
 }
 
 bool BookedRanks::is_ever_booked(Epoch first, Epoch last, Epoch rank_epoch) const {
   return has_bookings() && std::ranges::any_of(std::views::iota(first, last + 1), [&](Epoch epoch) {
-           return is_always_booked(epoch, epoch, rank_epoch);
+           return std::ranges::any_of(test_lists(epoch, rank_epoch), std::identity());
          });
 }
 
 bool BookedRanks::is_always_booked(Epoch first, Epoch last, Epoch rank_epoch) const {
   return std::ranges::all_of(std::views::iota(first, last + 1), [&](Epoch epoch) {
-    const std::optional<Epoch> booked_epoch = find_booked_epoch(epoch);
-    return booked_epoch && *booked_epoch <= rank_epoch;
+    return std::ranges::all_of(test_lists(epoch, rank_epoch), std::identity());
   });
 }
 

@@ -29,13 +29,19 @@ class BookedRanks {
   /// later, or nothing if it is within no booking.
   std::optional<Epoch> find_booked_epoch(Epoch epoch) const;
   /// Whether the user is within a booking of `rank_epoch` or earlier in any epoch of [first, last].
+  /// A host ranks one epoch ahead, so each list that it had in an epoch or the one before counts.
   bool is_ever_booked(Epoch first, Epoch last, Epoch rank_epoch) const;
-  /// The same for all of those epochs.
+  /// The same for all of those epochs and lists.
   bool is_always_booked(Epoch first, Epoch last, Epoch rank_epoch) const;
   /// Whether one of the user's bookings has `rank_epoch`.
   bool has_rank_epoch(Epoch rank_epoch) const;
 
  private:
+  std::optional<Epoch> find_booked_epoch(const wire::BookingList& list, Epoch epoch) const;
+  /// Returns whether the user is within a booking of `rank_epoch` or earlier in `epoch`, by each
+  /// list that counts for it.
+  std::vector<bool> test_lists(Epoch epoch, Epoch rank_epoch) const;
+
   const World& world_;
   UserId user_;
   Epoch route_end_epoch_;
