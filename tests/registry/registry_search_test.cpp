@@ -153,12 +153,28 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
     return nodes;
   }
 
+  /// True only after a move has brought one of three machines a second replica.
+  bool has_registry_majority(const NodeSet& nodes) const {
+    int balance = 0;
+    for (const NodeAddress member : cluster->list_members(std::nullopt)) {
+      if (cluster->find_node(member)->get_metrics().at("voting") > 0)
+        balance += nodes.contains(member) ? 1 : -1;
+    }
+    return balance >= 0;
+  }
+
   /// Fails one machine at a time, for longer than a takeover needs.
   void inject_machine_fault() {
     if (!cluster->is_healthy()) return;
     FaultSpec spec = draw_outage(1);
     spec.duration = draw_duration(1, 9);
     const NodeSet targets = draw_machine_nodes();
+    if (has_registry_majority(targets)) {
+      for (Time time = cluster->get_time(); time < cluster->get_time() + *spec.duration;
+           time += epoch_duration) {
+        epochs_without_quorum.insert(get_epoch(time));
+      }
+    }
     cluster->inject_fault(spec, targets);
     // A machine has a minority of each group, unless a move has brought it a second replica.
     if (spec.action != FaultAction::kill || random.draw_bernoulli(0.5) ||
@@ -331,7 +347,7 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
     check_final_state();
     const Verdict verdict = cluster->check_promises();
     EXPECT_EQ(verdict.violation_count, 0) << verdict.text;
-    EXPECT_LE(probe.find_longest_outage(), 5s);
+    EXPECT_LE(probe.find_longest_outage(epochs_without_quorum), 5s);
   }
 
   void check_registry_rollback() {
@@ -344,7 +360,8 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
   std::optional<SearchCluster> cluster;
   std::optional<ApiWorkload> workload;
   std::optional<BookingWorkload> bookings;
-  std::string uncharged_minimum;  ///< The first that was seen.
+  std::string uncharged_minimum;          ///< The first that was seen.
+  std::set<Epoch> epochs_without_quorum;  ///< Of the registry, which a takeover needs.
   bool has_backup = false;
   bool has_rollback = false;
 };

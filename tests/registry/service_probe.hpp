@@ -12,7 +12,7 @@ class ServiceProbe {
 
   // These read the history, and so follow `SearchCluster::check_promises`.
   /// Returns the longest time in which no instance held grants for one of the minimums.
-  Duration find_longest_outage() const;
+  Duration find_longest_outage(const std::set<Epoch>& omitted_epochs = {}) const;
   std::size_t count_takeovers() const;
 
  private:

@@ -7,10 +7,7 @@ import pytest
 from expected_failure import assert_promise, mark_known_issue
 
 SEEDS = {
-    "rank-falls-just-before-a-booking": ("BookedRanks", 7000123),
-    "rank-falls-with-a-cancelled-booking": ("BookedRanks", 7000141),
     "slow-restore-at-a-takeover": ("FailedMachines", 7000090),
-    "outage-exceeds-5-seconds": ("FailedMachines", 7000181),
     "displacement-at-a-takeover": ("FailedMachines", 7000294),
     "admitted-customer-shows-as-requesting": ("OverlappingFaults", 7000045),
     "requesting-with-a-later-generation": ("OverlappingFaults", 7000381),
