@@ -57,7 +57,7 @@ in a lasting overload, in which 43 million repeats had added load. None of the t
 | A follower of the registry proxies calls | Rejected: the registry's calls to the region would need a second proxy |
 | **A follower of the registry forwards copies of datagrams** | Built. It serves the calls of both sides. A region starts it only after 1 s in which some replicas reject its probes and others are silent, so an election or a dead registry adds nothing |
 
-API agents and terminal hosts take no detour. `check` excuses `commit_timeout` only while no follower of the registry reaches both leaders.
+API agents and terminal hosts [take the same detours](bugs/partial-cut-stops-changes.md). `check` excuses `commit_timeout` only while no follower of the registry reaches both leaders.
 
 ## The resulting design
 

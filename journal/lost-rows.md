@@ -14,6 +14,8 @@
 Rows are never removed, so a cache that has every row of the registry differs from it exactly if it has more. A complete page states the host's row count.
 An instance with more reads its feed once more, and its polls then carry the rows that did not come, 128 KiB at a time, until they return by the feed. Meanwhile it serves them, and takes no read lease.
 
+Instances can have different versions of a row. The leader [takes the newest](bugs/recovery-revives-deleted-customers.md), and so waits for each instance that has been silent for less than 4 s.
+
 The leader imports them with the operation of the upgrade's import, so the log has no new format. It first waits until its earlier proposals are applied, and accepts no name until the import is.
 
 | Part of a lost row | After the import |
@@ -29,9 +31,5 @@ That holds from a poll with a discarded cursor until the import ends. In the fir
 **Costs.** One integer per page. After a loss, each instance with lost rows reads its feed twice, and keeps a set of its users meanwhile.
 
 **What remains.** If every instance that has a row is silent for those 2 s, its number or name can be issued again; the new row then replaces it, or it returns without its name.
+If only an outdated instance runs, its rows are imported, and the later changes are lost.
 A user that only a ledger has is listed in `users_without_row`, as before. A change of a row that the registry still has is lost, as `recover` and `restore` state.
-
-## Deleted customers can return
-
-An independent model tester lost deletions and releases from the registry's logs and ran `recover --registry`. In 2 of 8 runs, those customers were served again. With 040e38b they were listed as admitted, but got no links.
-By reading, an outdated instance of their host polls first, and its rows win over those of the instance that has the deletion. This is open, and has no test.

@@ -57,7 +57,6 @@ Found by reasoning, before the search: a claim of a name waits until its release
 
 ## Not done
 
-- The registry's replicas have no detour around a cut between two of them, as a region's have.
 - `issued-users.json` of earlier versions is not imported. It mattered only for a terminal that neither its host's log nor any region has.
 - If two ledgers serve one customer after a region's `recover`, and its higher minimum waits for a signal, the second entry stays until then.
 - The search generates neither `apply` nor key rotations, because the launcher still performs those outside the simulator.

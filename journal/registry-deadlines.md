@@ -68,5 +68,4 @@ A refused change takes a commit. A reply has 9 more bytes. While no region has h
 
 ## Pipelined requests
 
-A change is dated by its connection's last data, so requests that arrive in one write share their 5 s. An independent model tester pipelined 400 changes of 80 ms each, and about 337 got 503 without effect, where 040e38b confirmed all.
-This is open, and has no test. Dating a request from the previous response would let a paused launcher execute an old change again, which is worse.
+A pipelined request is dated by [the response to its predecessor](bugs/pipelined-changes-get-503.md).

@@ -80,7 +80,7 @@ An *assignment* is a number in the registry's log that rises with each takeover.
 5. An access node with links asks the host's other instances every second, which corrects a lost notice and its own restart.
 
 An instance that restarts continues its stored assignment without the registry. After `recover`, the registry adopts the highest number that an instance states.
-Only the serving instance has a read lease. [takeover.pml](../specs/takeover.pml) is a Spin model of these rules.
+Only the instance that has started the committed assignment gets a read lease, and [only once the previous one has ended](bugs/reads-go-back-at-a-handover.md). [takeover.pml](../specs/takeover.pml) is a Spin model of these rules.
 
 ### Checking a takeover
 

@@ -11,11 +11,11 @@ The missing invariant is that a current answer shows only what every later curre
 
 **Fix.** Such a snapshot is marked as stale, and names its generation. A response or a read from the registry with the same generation in flight takes the admission from it. A repeat keeps the timeout of an acknowledged request.
 
-**What remains.** After that stale answer, one without the host, or from a host that has just restarted, can still show `requesting`, and a response can show a change of terms as pending. No answer that is not stale shows an admission that the registry lacks.
+**What remains.** After that stale answer, one without the host, or from a successor, can still show `requesting`, and a response can show a change of terms as pending. No answer that is not stale shows an admission that the registry lacks.
 
-**Test.** `AcknowledgementThatTheRegistryLacksStaysShownAndIsMarkedAsStale`.
+A restarted host shows a stored acknowledgement at once, and a host keeps showing it when the registry starts the next generation without the decision.
 
-**Further triggers**, which `known_issues/test_registry_seeds.py` stores. In both, the earlier answer was marked as stale.
+**Tests.** `RestartedHostStillShows*`, `AcknowledgementStaysShown*`, `AcknowledgementThatTheRegistryLacksStaysShownAndIsMarkedAsStale`.
 
-- Seed 7000045: after a handover, the new instance lacks the acknowledgement that the previous one had shown.
-- Seed 7000381: the registry starts the next generation for queued terms before it has the decision, and the acknowledgement of the earlier generation no longer counts.
+**Why the rest stays.** While the region is unreachable, only the previous instance has the acknowledgement. Never showing it would leave a served customer as `requesting` for as long as the registry is down.
+`KnownIssueSilentHostShowsRequestingAfterAdmitted` shows it.

@@ -18,7 +18,7 @@ struct HttpLimits {
   std::size_t connection_count = 10'000;
   /// Of all requests and responses in progress.
   std::size_t total_body_bytes = 256 * max_body_bytes;
-  /// Between requests.
+  /// Between requests, and for any progress of a stream.
   Duration idle_timeout = 60s;
   /// For a whole request, and for any progress of a response.
   Duration transfer_timeout = 5s;

@@ -1,4 +1,5 @@
 // The routes that list terminals and stream their states.
+#include <boost/container_hash/hash.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <future>
 
@@ -6,6 +7,7 @@
 #include "api/query_reader.hpp"
 #include "api/routes.hpp"
 #include "api/terminal_stream.hpp"
+#include "api/user_poller.hpp"
 #include "core/errors.hpp"
 #include "customer/snapshots.hpp"
 #include "customer/terminal_states.hpp"
@@ -18,12 +20,13 @@ constexpr std::uint32_t default_page_size = 1000;
 constexpr std::uint32_t max_page_size = 10'000;
 /// The concurrent queries of one page.
 constexpr int max_range_count = 8;
-/// The first minimum in each tile needs a forecast. A page ends early if these take this long.
+/// A page ends early if its queries take this long, or the forecasts for its minimums do.
 constexpr Duration max_page_duration = 2s;
-constexpr Duration user_poll_interval = 50ms;
 constexpr Duration fleet_poll_interval = 100ms;
 /// Between two scans of a silent host's terminals in the registry, which lists no changes.
 constexpr Duration silent_scan_interval = 1s;
+/// Exceeds the time within which the read leases of all hosts end once the registry has stopped.
+constexpr Duration max_unmarked_duration = 1s;
 
 /// Sends `query`, and at the same time up to `count - 1` more for the users that follow on its host
 /// if none is filtered out or deleted. An answer covers at least its `max_count` users, so each one
@@ -53,11 +56,12 @@ std::optional<std::uint32_t> read_page(ClusterView& view, wire::HostQuery query,
   };
   bool is_dense = query.list_terminals().fleet().empty() &&
                   query.list_terminals().state().empty() && query.list_terminals().search().empty();
+  const Time deadline = view.get_control().get_time() + max_page_duration;
   for (const std::uint32_t host_user : view.list_external_host_users()) {
     query.set_user(std::max(query.user(), host_user));
     while (get_host(query.user()) == get_host(host_user)) {
       const int free_count = limit - page.snapshots_size();
-      if (free_count == 0) return query.user();
+      if (free_count == 0 || view.get_control().get_time() >= deadline) return query.user();
       const int max_count = std::min(free_count, max_terminals_per_query);
       query.mutable_list_terminals()->set_max_count(max_count);
       for (wire::HostAnswer& answer : query_ranges(
@@ -111,10 +115,14 @@ HttpResponse list_terminals(ClusterView& view, const RouteRequest& request) {
   }
   Json terminals = Json::array();
   const Time deadline = view.get_control().get_time() + max_page_duration;
+  std::set<std::string_view> names;
   for (const wire::UserSnapshot& snapshot : page.snapshots()) {
     // A lookup of a name has no filter, and a host of an earlier release ignores `search`.
     if (!customer::matches_filters(snapshot, filters)) continue;
-    if (is_paged && !terminals.empty() && view.get_control().get_time() >= deadline) {
+    // The queries of a page are answered at different times, between which a name can move.
+    const bool repeats_name = !snapshot.name().empty() && !names.insert(snapshot.name()).second;
+    if (is_paged && !terminals.empty() &&
+        (repeats_name || view.get_control().get_time() >= deadline)) {
       next_user = snapshot.user();
       break;
     }
@@ -126,41 +134,9 @@ HttpResponse list_terminals(ClusterView& view, const RouteRequest& request) {
                              {"is_host_silent", page.is_host_silent()}});
 }
 
-struct PollResult {
-  google::protobuf::RepeatedPtrField<wire::UserSnapshot> snapshots;
-  Duration next_poll_delay{};
-};
-
-/// Returns the current state of one user, then every sampled change.
-class UserPoller {
- public:
-  UserPoller(ClusterView& view, const RouteRequest& request)
-      : view_(view), permission_(request.permission) {
-    query_.set_user(request.get_index("user", view.get_network().get_end_user()));
-    query_.set_watch_after_us(Time::min().count());
-  }
-
-  PollResult operator()() {
-    const wire::HostAnswer answer = view_.query_host(query_);
-    if (query_.watch_after_us() == Time::min().count())
-      reject_missing_terminal(answer.snapshots(0), permission_);
-    for (const wire::UserSnapshot& snapshot : answer.snapshots()) {
-      if (!permission_.can_read_fleet(snapshot.fleet()))
-        throw runtime::UnavailableError("the terminal has left the fleet of the token");
-    }
-    if (!answer.snapshots().empty())
-      query_.set_watch_after_us(answer.snapshots().rbegin()->time_us());
-    return {answer.snapshots(), user_poll_interval};
-  }
-
- private:
-  ClusterView& view_;
-  Permission permission_;
-  wire::HostQuery query_;
-};
-
 /// Scans each host repeatedly for the terminals that changed since its previous scan began. A call
 /// reads one page from each host. While a host is silent, the registry lists all of its terminals.
+/// So does the host whenever it becomes stale or current, which marks each terminal.
 class FleetPoller {
  public:
   FleetPoller(ClusterView& view, const RouteRequest& request)
@@ -182,10 +158,13 @@ class FleetPoller {
     for (Scan& scan : scans_) {
       if (view_.get_control().get_time() >= scan.next_time) read_next_page(scan, result);
     }
+    reject_unmarked_staleness();
     // To a fleet's token, a terminal that has left the fleet is deleted.
     for (wire::UserSnapshot& snapshot : result.snapshots) {
       if (permission_.can_read_fleet(snapshot.fleet())) continue;
+      const bool is_stale = snapshot.is_stale() && !snapshot.has_radio_decision();
       snapshot = customer::describe_absent_user(snapshot.user(), Time(snapshot.time_us()));
+      snapshot.set_is_stale(is_stale);
       snapshot.set_state(customer::deleted_state);
       *snapshot.mutable_terms() = customer::to_wire_terms({});
     }
@@ -194,18 +173,27 @@ class FleetPoller {
 
  private:
   struct Member {
-    std::uint64_t scan_number = 0;      ///< Of the last scan that listed it.
-    std::uint64_t silent_revision = 0;  ///< Of its last state, if that was from the registry.
+    std::uint64_t scan_number = 0;  ///< Of the last scan that listed it.
+    std::size_t silent_hash = 0;    ///< Of its last state, if that was from the registry.
+  };
+
+  /// The instance of a host that has answered.
+  struct Source {
+    Assignment assignment = 0;
+    bool is_stale = false;
+
+    bool operator==(const Source&) const = default;
   };
 
   struct Scan {
     wire::HostQuery query;  ///< For the next page.
     std::uint32_t first_user = 0;
     std::int64_t start_change_number = 0;  ///< 0 after a page from the registry.
-    std::optional<Assignment> assignment;  ///< Of the instance that answered last.
+    std::optional<Source> source;          ///< Absent after a page from the registry.
     std::uint64_t number = 0;
     Time next_time = Time::min();
     boost::unordered_flat_map<std::uint32_t, Member> members;
+    std::vector<std::uint32_t> unlisted_users;  ///< The members that remain to be read.
   };
 
   static void restart_scan(Scan& scan, std::int64_t changed_after) {
@@ -223,11 +211,13 @@ class FleetPoller {
   }
 
   void read_next_page(Scan& scan, PollResult& result) {
+    if (!scan.unlisted_users.empty()) return read_unlisted_members(scan, result);
     const wire::HostAnswer answer = query_page(scan);
     // The change numbers of two instances of a host are not comparable.
-    if (!answer.is_host_silent() &&
-        std::exchange(scan.assignment, answer.assignment()).value_or(answer.assignment()) !=
-            answer.assignment()) {
+    const Source source{answer.assignment(), answer.is_stale()};
+    if (answer.is_host_silent()) {
+      scan.source.reset();
+    } else if (std::exchange(scan.source, source).value_or(source) != source) {
       result.next_poll_delay = {};
       return restart_scan(scan, 0);
     }
@@ -244,23 +234,61 @@ class FleetPoller {
       result.next_poll_delay = {};
       return;
     }
-    if (scan.query.list_terminals().changed_after() == 0) read_unlisted_members(scan, result);
-    if (answer.is_host_silent())
-      scan.next_time = view_.get_control().get_time() + silent_scan_interval;
+    if (scan.query.list_terminals().changed_after() == 0) {
+      for (const auto& [user, member] : scan.members) {
+        if (member.scan_number != scan.number) scan.unlisted_users.push_back(user);
+      }
+    }
+    finish_scan(scan, result);
+  }
+
+  void finish_scan(Scan& scan, PollResult& result) {
+    if (!scan.unlisted_users.empty()) {
+      result.next_poll_delay = {};
+      return;
+    }
+    if (!scan.source) scan.next_time = view_.get_control().get_time() + silent_scan_interval;
     restart_scan(scan, scan.start_change_number);
   }
 
   /// A scan of all terminals omits those that were deleted or have left the fleet.
   void read_unlisted_members(Scan& scan, PollResult& result) {
-    std::vector<std::uint32_t> users;
-    for (const auto& [user, member] : scan.members) {
-      if (member.scan_number != scan.number) users.push_back(user);
+    wire::HostQuery query;
+    query.set_user(scan.first_user);
+    auto& users = *query.mutable_list_terminals()->mutable_users();
+    for (; !scan.unlisted_users.empty() && users.size() < max_terminals_per_query;
+         scan.unlisted_users.pop_back()) {
+      users.Add(scan.unlisted_users.back());
     }
-    for (const std::uint32_t user : users) {
-      const wire::UserSnapshot snapshot = view_.read_user(to_id<UserId>(user));
+    const wire::HostAnswer answer = view_.query_host(query);
+    if (answer.has_page()) {
+      throw runtime::UnavailableError(
+          "a node of an earlier release cannot list the deleted terminals; open a new stream");
+    }
+    for (const wire::UserSnapshot& snapshot : answer.snapshots()) {
+      if (answer.is_stale() && snapshot.state() == customer::absent_state)
+        throw runtime::UnavailableError(customer::stale_absence_message);
       if (update_member(scan, snapshot, /*is_from_registry=*/false))
         *result.snapshots.Add() = snapshot;
     }
+    if (answer.is_stale() || answer.is_host_silent()) scan.start_change_number = 0;
+    finish_scan(scan, result);
+  }
+
+  /// Ends a stream that can lack changes, if it has no terminal whose state could say so.
+  void reject_unmarked_staleness() {
+    bool is_stale = false;
+    bool is_marked = false;
+    for (const Scan& scan : scans_) {
+      if (!scan.source || !scan.source->is_stale) continue;
+      is_stale |= scan.query.list_terminals().changed_after() > 0;
+      is_marked |= !scan.members.empty();
+    }
+    const Time now = view_.get_control().get_time();
+    unmarked_deadline_ = is_stale && !is_marked
+                             ? std::min(unmarked_deadline_, now + max_unmarked_duration)
+                             : infinite_time;
+    if (now >= unmarked_deadline_) throw runtime::UnavailableError(customer::stale_absence_message);
   }
 
   /// Returns whether the stream needs `snapshot`: that of a member of the fleet, or of a terminal
@@ -271,14 +299,18 @@ class FleetPoller {
         (!fleet.empty() && fleet != snapshot.fleet())) {
       return scan.members.erase(snapshot.user()) > 0;
     }
-    const Member member{scan.number, is_from_registry ? snapshot.revision() : 0};
+    // An itinerary moves a terminal without a new revision.
+    const std::tuple version(snapshot.revision(), snapshot.position().lat_deg(),
+                             snapshot.position().lon_deg());
+    const Member member{scan.number, is_from_registry ? boost::hash_value(version) : 0};
     const Member previous = std::exchange(scan.members[snapshot.user()], member);
-    return !is_from_registry || previous.silent_revision != member.silent_revision;
+    return !is_from_registry || previous.silent_hash != member.silent_hash;
   }
 
   ClusterView& view_;
   Permission permission_;
   std::vector<Scan> scans_;
+  Time unmarked_deadline_ = infinite_time;
 };
 
 template <typename Poller>

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "customer/positions.hpp"
+#include "customer/snapshots.hpp"
 #include "customer/terminal_states.hpp"
 #include "customer/wire_terms.hpp"
 #include "deployment/nodes.hpp"
@@ -158,6 +159,9 @@ void reject_missing_terminal(const wire::UserSnapshot& snapshot, const Permissio
   const bool is_readable = permission.can_read_fleet(snapshot.fleet());
   const bool is_deleted = is_readable && snapshot.state() == customer::deleted_state;
   if (is_readable && !is_deleted && snapshot.state() != customer::absent_state) return;
+  if (!is_deleted && snapshot.is_stale() && !snapshot.has_radio_decision()) {
+    throw HttpError(HttpStatus::unavailable, customer::stale_absence_message);
+  }
   throw HttpError(HttpStatus::not_found,
                   fmt::format("the terminal of user {} {}", snapshot.user(),
                               is_deleted ? "was deleted" : "does not exist"));

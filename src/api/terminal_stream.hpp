@@ -22,7 +22,8 @@ AdmissionReason get_current_reason(const Deployment& deployment,
 Json describe_terminal(ClusterView& view, const wire::UserSnapshot& snapshot);
 
 /// Throws the error 404 if the terminal of `snapshot` was deleted or never created.
-/// A terminal that `permission` cannot read does not exist.
+/// A terminal that `permission` cannot read does not exist. A stale row proves only a deletion, so
+/// it otherwise yields the error 503.
 void reject_missing_terminal(const wire::UserSnapshot& snapshot, const Permission& permission);
 
 }  // namespace skylease::api

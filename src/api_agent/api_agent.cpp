@@ -10,7 +10,9 @@ namespace skylease {
 struct ApiAgent::Components {
   Components(const Network& network, const NodeOptions& options, NodeContext& context)
       : endpoint(context, options.address),
-        registry(endpoint, [&network] { return customer::list_registry_members(network); }),
+        registry(
+            endpoint, [&network] { return customer::list_registry_members(network); },
+            /*uses_detours=*/true),
         hosts(network, endpoint),
         changes(network, context, registry, hosts),
         bookings(context, registry),
@@ -53,6 +55,7 @@ void ApiAgent::forward_specification_call(const std::string& call,
 }
 
 void ApiAgent::handle_message(const Envelope& envelope, std::string_view payload) {
+  components_->hosts.handle_direct_datagram(envelope.source);
   components_->malformed_message_count +=
       !components_->endpoint.handle_message(envelope.source, payload);
 }

@@ -1,10 +1,15 @@
 #include "api_agent/host_client.hpp"
 
+#include "customer/registry_members.hpp"
+
 namespace skylease::api_agent {
 namespace {
 
-/// Applies to a silent host, and to one with standbys while a query is open.
+/// Applies to a silent host, to one behind a detour, and to one with standbys while a query is
+/// open.
 constexpr Duration probe_interval = rpc::default_silence_timeout;
+/// An overloaded host is silent for seconds, and a detour would double its datagrams.
+constexpr Duration min_detour_silence = 5s;
 
 }  // namespace
 
@@ -46,6 +51,17 @@ bool HostClient::follow_assignment(TerminalHostId id, const wire::HostAnswer& an
   return true;
 }
 
+void HostClient::start_detours(TerminalHostId id) {
+  const std::vector<NodeAddress> relays = customer::list_registry_members(network_);
+  const NodeAddress relay = relays.at(++hosts_.at(id).detour_count % relays.size());
+  const Time now = endpoint_.get_time();
+  for (std::uint32_t index = 0; index < network_.get_instance_count(id); ++index) {
+    const NodeAddress instance = get_instance_address(id, index);
+    if (now >= silence_starts_.try_emplace(instance, now).first->second + min_detour_silence)
+      endpoint_.start_detour(instance, relay);
+  }
+}
+
 void HostClient::probe_instances(TerminalHostId id) {
   wire::HostCall call;
   call.mutable_query()->mutable_get_live_states();
@@ -64,7 +80,11 @@ void HostClient::handle_timer() {
   const Time now = endpoint_.get_time();
   for (auto& [id, host] : hosts_) {
     if (now < host.probe_time) continue;
-    const bool needs_probe = host.is_silent || (network_.has_standbys(id) && !host.queries.empty());
+    if (host.is_silent) start_detours(id);
+    // A detour ends without traffic.
+    const bool needs_probe = host.is_silent ||
+                             endpoint_.has_detour(get_assigned_address(id, host.assignment)) ||
+                             (network_.has_standbys(id) && !host.queries.empty());
     host.probe_time = needs_probe ? now + probe_interval : infinite_time;
     if (needs_probe) probe_instances(id);
   }

@@ -26,6 +26,8 @@ class HostClient {
   /// another instance takes over meanwhile, that one gets the query.
   void query_host(TerminalHostId id, const wire::HostQuery& query, Duration silence_timeout,
                   OptionalAnswerHandler handler);
+  /// Call for each datagram that arrives without a relay.
+  void handle_direct_datagram(NodeAddress source) { silence_starts_.erase(source); }
   void handle_timer();
   Time get_next_timer() const;
 
@@ -40,6 +42,7 @@ class HostClient {
   struct Host {
     Assignment assignment = 0;  ///< The highest that any instance has stated.
     bool is_silent = false;
+    std::size_t detour_count = 0;
     Time probe_time = infinite_time;
     std::list<Query> queries;
   };
@@ -47,11 +50,14 @@ class HostClient {
   void send_query(TerminalHostId id, std::list<Query>::iterator query);
   /// Returns true if `answer` shows a takeover. All open queries then go to the new instance.
   bool follow_assignment(TerminalHostId id, const wire::HostAnswer& answer);
+  /// Tries the replicas of the registry in turn as relays to the instances that stay silent.
+  void start_detours(TerminalHostId id);
   void probe_instances(TerminalHostId id);
 
   const Network& network_;
   rpc::Endpoint& endpoint_;
   std::map<TerminalHostId, Host> hosts_;
+  std::map<NodeAddress, Time> silence_starts_;  ///< Of the instances of silent hosts.
 };
 
 }  // namespace skylease::api_agent

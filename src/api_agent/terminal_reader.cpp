@@ -40,11 +40,8 @@ HostAnswer make_fallback_answer(const wire::HostQuery& query, HostAnswer merged)
             ? "a terminal host does not answer, and neither does the registry"
             : fmt::format("the terminal host of user {} does not answer", query.user()));
   }
-  if (merged.is_stale() && shows_absence) {
-    return customer::make_error(HostAnswer::UNAVAILABLE,
-                                "no terminal host's cache has the terminal, and the registry does "
-                                "not answer");
-  }
+  if (merged.is_stale() && shows_absence)
+    return customer::make_error(HostAnswer::UNAVAILABLE, customer::stale_absence_message);
   if (has_ambiguous_name(query, merged)) {
     wire::UserSnapshot latest =
         std::ranges::max(merged.snapshots(), {}, &wire::UserSnapshot::revision);
@@ -58,7 +55,22 @@ HostAnswer make_fallback_answer(const wire::HostQuery& query, HostAnswer merged)
 
 }  // namespace
 
+void TerminalReader::read_history(const wire::HostQuery& query, AnswerHandler handler) {
+  HostAnswer error = customer::make_error(
+      HostAnswer::UNAVAILABLE,
+      fmt::format("the registry does not answer, and only it has each change of user {}",
+                  query.user()));
+  if (!registry_.has_leader()) return handler(std::move(error));
+  wire::RegistryCall call;
+  *call.mutable_query() = query;
+  registry_.start_call(call.SerializeAsString(),
+                       [error = std::move(error), handler = std::move(handler)](const auto& reply) {
+                         handler(rpc::parse_reply<HostAnswer>(reply).value_or(error));
+                       });
+}
+
 void TerminalReader::read_terminals(const wire::HostQuery& query, AnswerHandler handler) {
+  if (query.has_row_history()) return read_history(query, std::move(handler));
   std::vector<std::uint32_t> indexes(query.find_name().hosts().begin(),
                                      query.find_name().hosts().end());
   if (!query.has_find_name())
@@ -99,6 +111,10 @@ void TerminalReader::handle_host_answers(const wire::HostQuery& query, HostAnswe
                                          AnswerHandler handler) {
   if (!merged.is_stale() && !merged.is_host_silent() && !has_ambiguous_name(query, merged))
     return handler(std::move(merged));
+  if (query.list_terminals().changed_after() > 0 && merged.is_stale() && registry_.has_leader()) {
+    return handler(customer::make_error(HostAnswer::UNAVAILABLE,
+                                        "the terminal host lacks changes that the registry has"));
+  }
   if (!can_registry_answer(query) || !registry_.has_leader())
     return handler(make_fallback_answer(query, std::move(merged)));
   wire::RegistryCall call;

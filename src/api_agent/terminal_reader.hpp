@@ -16,6 +16,7 @@ class TerminalReader {
   void read_terminals(const wire::HostQuery& query, AnswerHandler handler);
 
  private:
+  void read_history(const wire::HostQuery& query, AnswerHandler handler);
   void handle_host_answers(const wire::HostQuery& query, wire::HostAnswer merged,
                            AnswerHandler handler);
   void handle_registry_answer(wire::HostAnswer answer, AnswerHandler handler);

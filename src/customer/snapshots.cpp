@@ -76,7 +76,7 @@ void add_live_state(const wire::UserSnapshot& live, wire::UserSnapshot& snapshot
     snapshot.set_state(admitted_state);
     snapshot.set_is_changing(!are_terms_equal(snapshot.terms(), live.terms()));
     *snapshot.mutable_terms() = live.terms();
-    // Absent if no other terms are queued, or if the registry has an earlier version.
+    // Absent if the registry has an earlier version.
     if (snapshot.has_unclamped_demand_bps()) {
       set_clamped_demand({snapshot.unclamped_demand_bps(), snapshot.unclamped_uplink_demand_bps()},
                          snapshot);
@@ -89,6 +89,14 @@ void add_live_state(const wire::UserSnapshot& live, wire::UserSnapshot& snapshot
   }
   snapshot.set_state(live.state());
   snapshot.set_reason(live.reason());
+}
+
+wire::UserSnapshot clear_continuous_parts(wire::UserSnapshot snapshot) {
+  snapshot.clear_time_us();
+  snapshot.clear_position();
+  snapshot.clear_uplink_rate_bps();
+  for (wire::LinkSnapshot& link : *snapshot.mutable_links()) link.clear_expiry_us();
+  return snapshot;
 }
 
 bool matches_filters(const wire::UserSnapshot& snapshot, const wire::TerminalListing& listing) {

@@ -273,11 +273,13 @@ void CustomerTable::register_range(const wire::IdentifierRange& range) {
 }
 
 void CustomerTable::commit_row(wire::Customer& row) {
-  if (rows_.get_encoded_row(to_id<UserId>(row.user())) == row.SerializeAsString()) return;
+  const std::string_view previous_row = rows_.get_encoded_row(to_id<UserId>(row.user()));
+  if (previous_row == row.SerializeAsString()) return;
   const std::uint64_t previous_revision = row.revision();
   cursor_.set_revision(cursor_.revision() + 1);
   row.set_revision(cursor_.revision());
   if (recorder_) recorder_->record_change(rows_.find_row(to_id<UserId>(row.user())), row);
+  if (!previous_row.empty()) history_.add_change(row.revision(), previous_revision, previous_row);
   store_row(row, previous_revision);
   observer_(row);
 }

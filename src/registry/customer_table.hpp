@@ -6,6 +6,7 @@
 
 #include "customer/customer_rows.hpp"
 #include "registry/outcome_cache.hpp"
+#include "registry/row_history.hpp"
 #include "topology/network.hpp"
 
 namespace skylease::registry {
@@ -42,6 +43,7 @@ class CustomerTable {
   void apply_entry(std::string_view bytes, const OutcomeObserver& observer);
 
   const customer::CustomerRows& get_rows() const { return rows_; }
+  const RowHistory& get_history() const { return history_; }
   /// Returns the term of the last entry, and the highest revision.
   const wire::FeedCursor& get_cursor() const { return cursor_; }
   /// False for a cursor from a history that `recover` or `restore` has discarded.
@@ -99,6 +101,7 @@ class CustomerTable {
   RowObserver observer_;
   ObligationRecorder* recorder_;
   customer::CustomerRows rows_;
+  RowHistory history_;
   std::map<TerminalHostId, Feed> feeds_;
   RangeMap ranges_;
   std::map<TerminalHostId, Assignment> assignments_;

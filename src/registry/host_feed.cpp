@@ -53,6 +53,7 @@ bool HostFeed::handle_poll(const rpc::Ticket& ticket, const wire::FeedPoll& poll
   host.max_row_count = static_cast<int>(std::clamp<std::uint32_t>(
       poll.max_row_count(), customer::min_page_row_count, customer::max_page_row_count));
   host.is_standby = poll.is_standby();
+  host.started_assignment = poll.started_assignment();
   host.is_draining = poll.is_draining();
   if (poll.is_overloaded() && !host.is_overloaded) host.overload_start = host.poll_time;
   host.is_overloaded = poll.is_overloaded();
@@ -68,7 +69,10 @@ bool HostFeed::handle_poll(const rpc::Ticket& ticket, const wire::FeedPoll& poll
                             (host.may_have_lost_rows && !host.has_complete_page);
   environment_.unacknowledged_changes.acknowledge_changes(ticket.caller, host.cursor.revision());
   register_ranges(ticket.caller, poll);
-  lost_rows_.handle_poll(id, poll);
+  lost_rows_.handle_poll(ticket.caller, poll,
+                         host.complete_revision &&
+                             host.cursor.revision() >= host.complete_revision &&
+                             host.cursor.term() == environment_.table.get_cursor().term());
   return true;
 }
 
@@ -156,7 +160,8 @@ InstanceStatus HostFeed::get_instance_status(NodeAddress instance) const {
   const Host& host = found->second;
   const bool is_ready = host.ready_time && now < host.poll_time + host_silence_timeout;
   return {now - host.active_time.value_or(start_time_),
-          is_ready ? host.poll_time - *host.ready_time : Duration::zero(), host.is_draining};
+          is_ready ? host.poll_time - *host.ready_time : Duration::zero(), host.is_draining,
+          environment_.endpoint.has_detour(instance)};
 }
 
 void HostFeed::handle_row(const wire::Customer& row) {
@@ -182,14 +187,39 @@ void HostFeed::update_confirmation(Time now) {
   run_due_actions(confirmation_actions_, environment_.replica.get_confirmed_round());
 }
 
+bool HostFeed::may_have_lease(NodeAddress instance, Time now) const {
+  return now < start_time_ + customer::max_lease_overlap ||
+         (hosts_.contains(instance) && now < hosts_.at(instance).lease_end);
+}
+
+bool HostFeed::is_sole_reader(NodeAddress instance, Time now) const {
+  const TerminalHostId id = get_host_id(instance);
+  const Assignment assignment = environment_.table.get_assignment(id);
+  const Host& host = hosts_.at(instance);
+  if (instance != get_assigned_instance(id) || host.is_standby ||
+      host.started_assignment != assignment) {
+    return false;
+  }
+  if (!environment_.unacknowledged_changes.may_have_earlier_lease(id, now)) return true;
+  for (std::uint32_t index = 0; index < environment_.network.get_instance_count(id); ++index) {
+    const NodeAddress other = get_instance_address(id, index);
+    const auto found = hosts_.find(other);
+    const bool has_stopped = found != hosts_.end() && found->second.is_standby &&
+                             found->second.started_assignment >= assignment;
+    if (other != instance && !has_stopped && may_have_lease(other, now)) return false;
+  }
+  return true;
+}
+
 void HostFeed::answer_poll(TerminalHostId id, Host& host, Time now) {
   const CustomerTable& table = environment_.table;
   const CustomerTable::Feed& feed = table.get_feed(id);
-  const bool may_grant_lease =
-      !host.is_standby && confirmed_time_ >= host.poll_time - customer::max_confirmation_age;
+  const bool may_grant_lease = is_sole_reader(host.ticket->caller, now) &&
+                               confirmed_time_ >= host.poll_time - customer::max_confirmation_age;
   const bool needs_immediate_reply = feed.upper_bound(host.cursor.revision()) != feed.end() ||
                                      (may_grant_lease && host.lease_end <= now) ||
-                                     host.sent_assignment != table.get_assignment(id);
+                                     host.sent_assignment != table.get_assignment(id) ||
+                                     host.sent_started_assignment != get_started_assignment(id);
   if (now < host.poll_time + customer::max_poll_wait && !(host.has_ranges && needs_immediate_reply))
     return;
 
@@ -205,11 +235,12 @@ void HostFeed::answer_poll(TerminalHostId id, Host& host, Time now) {
                           page.is_complete(), now);
     if (page.is_complete()) host.active_time = host.poll_time;
     if (page.is_complete()) page.set_total_row_count(feed.size());
+    if (page.is_complete()) host.complete_revision = page.cursor().revision();
     page.set_grants_read_lease(page.is_complete() && may_grant_lease);
     if (page.grants_read_lease()) host.lease_end = host.poll_time + customer::read_lease_duration;
     if (page.is_complete() && !host.ready_time) host.ready_time = now;
     page.set_committed_assignment(host.sent_assignment = table.get_assignment(id));
-    page.set_started_assignment(get_started_assignment(id));
+    page.set_started_assignment(host.sent_started_assignment = get_started_assignment(id));
     const Duration silence =
         get_instance_status(get_assigned_address(id, page.started_assignment())).silence;
     if (silence >= instance_silence_timeout) page.set_failure_age_ms(silence / 1ms);
@@ -228,14 +259,11 @@ void HostFeed::update_hosts() {
     if (host.ticket) answer_poll(get_host_id(instance), host, now);
     if (!host.ticket && now < host.lease_end) pusher_.push_rows(instance);
   }
-  const auto may_have_lease = [&](NodeAddress instance) {
-    return now < start_time_ + customer::max_lease_overlap ||
-           (hosts_.contains(instance) && now < hosts_.at(instance).lease_end);
-  };
   // A host that gets a new lease also gets every row, so the result never needs to fall.
   visible_revision_ = std::max(
       visible_revision_, environment_.unacknowledged_changes.find_visible_revision(
-                             environment_.table.get_cursor().revision(), now, may_have_lease));
+                             environment_.table.get_cursor().revision(), now,
+                             [&](NodeAddress instance) { return may_have_lease(instance, now); }));
   run_due_actions(visibility_actions_, visible_revision_);
 }
 

@@ -13,9 +13,9 @@
 
 namespace skylease::registry {
 
-/// Sends each instance of a terminal host its changed rows, and grants the read leases. A revision
-/// is *visible* once no host that has a lease can lack it; nothing outside the registry learns of
-/// it earlier.
+/// Sends each instance of a terminal host its changed rows, and grants the read lease to one at a
+/// time. A revision is *visible* once no host that has a lease can lack it; nothing outside the
+/// registry learns of it earlier.
 class HostFeed {
  public:
   HostFeed(const Environment& environment, ProposalQueue& proposals, Importer& importer)
@@ -63,6 +63,9 @@ class HostFeed {
     Time overload_start{};            ///< Its first poll of the latest series that reported one.
     Time recovery_end = Time::min();  ///< Until then, it still counts as overloaded.
     Assignment sent_assignment = 0;
+    Assignment sent_started_assignment = 0;
+    Assignment started_assignment = 0;               ///< Of its last poll.
+    std::optional<std::uint64_t> complete_revision;  ///< Of the last complete page that was sent.
     bool is_standby = false;
     bool is_draining = false;
     bool has_ranges = false;
@@ -81,6 +84,10 @@ class HostFeed {
   }
   void register_ranges(NodeAddress instance, const wire::FeedPoll& poll);
   void update_confirmation(Time now);
+  /// False if neither this leader nor an earlier one can have granted a lease that still lasts.
+  bool may_have_lease(NodeAddress instance, Time now) const;
+  /// True if `instance` has started the committed assignment, and no other one can have a lease.
+  bool is_sole_reader(NodeAddress instance, Time now) const;
   void answer_poll(TerminalHostId id, Host& host, Time now);
 
   const Environment& environment_;

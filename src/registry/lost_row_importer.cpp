@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "registry/takeover_policy.hpp"
+
 namespace skylease::registry {
 namespace {
 
@@ -23,21 +25,47 @@ void LostRowImporter::wait_for_proposals(std::function<void()> action) {
                                [action = std::move(action)](Outcome) { action(); });
 }
 
-void LostRowImporter::handle_poll(TerminalHostId host, const wire::FeedPoll& poll) {
-  if (is_importing_) return;
+// An instance that was stopped lacks later changes, such as deletions, so no single one is trusted.
+std::vector<wire::Customer> LostRowImporter::select_rows(TerminalHostId host) const {
+  const Report missing_report{start_time_};
+  std::uint32_t end_user = UINT32_MAX;
+  std::map<std::uint32_t, const wire::Customer*> newest_rows;
+  for (std::uint32_t index = 0; index < environment_.network.get_instance_count(host); ++index) {
+    const auto found = reports_.find(get_instance_address(host, index));
+    const Report& report = found == reports_.end() ? missing_report : found->second;
+    if (environment_.get_time() < report.time + instance_start_timeout)
+      end_user = std::min(end_user, report.end_user);
+    for (const wire::Customer& row : report.rows) {
+      const wire::Customer*& newest = newest_rows[row.user()];
+      if (!newest || row.revision() > newest->revision()) newest = &row;
+    }
+  }
   std::vector<wire::Customer> rows;
+  for (const auto& [index, row] : newest_rows) {
+    const auto user = to_id<UserId>(index);
+    // A poll also raises `next_user`, after which no creation can take the identifier.
+    const wire::IdentifierRange* const range = environment_.table.find_range(index);
+    if (index < end_user && range && index < range->next_user() &&
+        environment_.network.get_terminal_host(user) == host &&
+        !environment_.table.get_rows().contains(user)) {
+      rows.push_back(*row);
+    }
+  }
+  return rows;
+}
+
+void LostRowImporter::handle_poll(NodeAddress instance, const wire::FeedPoll& poll,
+                                  bool has_compared_rows) {
+  Report& report = reports_[instance] = {.time = environment_.get_time()};
+  if (has_compared_rows && !poll.has_lost_rows()) report.end_user = UINT32_MAX;
   for (const std::string& bytes : poll.lost_rows()) {
     wire::Customer row;
     if (!row.ParseFromString(bytes) || !row.has_position()) continue;
-    const auto user = to_id<UserId>(row.user());
-    // A poll also raises `next_user`, after which no creation can take the identifier.
-    const wire::IdentifierRange* const range = environment_.table.find_range(row.user());
-    if (range && row.user() < range->next_user() &&
-        environment_.network.get_terminal_host(user) == host &&
-        !environment_.table.get_rows().contains(user)) {
-      rows.push_back(std::move(row));
-    }
+    report.end_user = row.user() + 1;
+    report.rows.push_back(std::move(row));
   }
+  if (is_importing_) return;
+  std::vector<wire::Customer> rows = select_rows(get_host_id(instance));
   if (rows.empty()) return;
   is_importing_ = true;
   // A change that is not applied yet can take a name.

@@ -67,6 +67,12 @@ bool QueryService::handle_query(const rpc::Ticket& ticket, const wire::HostQuery
     change_queue_.add_batch(ticket, query.change_terminals());
     return true;
   }
+  if (query.has_row_history()) {
+    // A host has shown `before_revision`, so the earlier versions are committed and visible.
+    environment_.endpoint.send_reply(ticket, read_history(query.row_history()).SerializeAsString());
+    return true;
+  }
+  if (query.list_terminals().users_size() > max_terminals_per_query) return false;
   if (!query.has_get_user() && !query.has_list_terminals() && !query.has_find_name()) return false;
   feed_.wait_until_confirmed([=, this] { send_when_visible(ticket, read_rows(query)); });
   return true;
@@ -340,8 +346,8 @@ wire::UserSnapshot QueryService::describe_user(UserId user) const {
   const Time now = environment_.cluster_clock.get_time();
   if (!row) return customer::describe_absent_user(to_index(user), now);
   wire::UserSnapshot snapshot = customer::describe_row(*row, now);
-  // `add_live_state` can replace the queued terms with those that the region has acknowledged.
-  if (snapshot.state() == customer::requesting_state && row->has_queued_request()) {
+  // `add_live_state` can replace the requested terms with those that the region has acknowledged.
+  if (snapshot.state() == customer::requesting_state) {
     snapshot.set_unclamped_demand_bps(row->demand_bps());
     snapshot.set_unclamped_uplink_demand_bps(row->uplink_demand_bps());
   }
@@ -373,8 +379,25 @@ HostAnswer QueryService::read_rows(const wire::HostQuery& query) const {
   return answer;
 }
 
+HostAnswer QueryService::read_history(const wire::RevisionInterval& interval) const {
+  const auto versions = environment_.table.get_history().list_versions(interval.after_revision(),
+                                                                       interval.before_revision());
+  HostAnswer answer;
+  answer.set_omits_changes(!versions);
+  if (!versions) return answer;
+  for (const std::string_view bytes : std::views::take(*versions, customer::max_history_count)) {
+    wire::Customer row;
+    row.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+    *answer.add_snapshots() = customer::describe_row(row, environment_.cluster_clock.get_time());
+  }
+  return answer;
+}
+
 void QueryService::list_rows(std::uint32_t first_user, const wire::TerminalListing& listing,
                              HostAnswer& answer) const {
+  for (const std::uint32_t user : listing.users())
+    *answer.add_snapshots() = describe_user(to_id<UserId>(user));
+  if (!listing.users().empty()) return;
   const Network& network = environment_.network;
   const customer::CustomerRows& rows = environment_.table.get_rows();
   const std::uint32_t end_user =

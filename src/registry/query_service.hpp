@@ -47,6 +47,7 @@ class QueryService {
   bool try_take_tokens(const wire::ChangeOperation& operation);
   wire::HostAnswer describe_outcome(const std::string& name, Outcome outcome) const;
   wire::HostAnswer read_rows(const wire::HostQuery& query) const;
+  wire::HostAnswer read_history(const wire::RevisionInterval& interval) const;
   void list_rows(std::uint32_t first_user, const wire::TerminalListing& listing,
                  wire::HostAnswer& answer) const;
   wire::UserSnapshot describe_user(UserId user) const;

@@ -13,6 +13,15 @@ namespace {
 constexpr std::size_t max_example_count = 10;
 constexpr Duration maintenance_interval = 100ms;
 constexpr Duration leadership_record_interval = 1s;
+/// Exceeds an election.
+constexpr Duration min_detour_outage = 1s;
+
+/// Whether nodes of the two roles exchange calls or Raft messages through a replica.
+bool can_relay(Role source, Role peer) {
+  return source == Role::registry || (source == Role::controller && peer == Role::registry) ||
+         (source == Role::api_agent && (peer == Role::registry || peer == Role::terminal_host)) ||
+         (source == Role::terminal_host && (peer == Role::registry || peer == Role::api_agent));
+}
 
 }  // namespace
 
@@ -46,29 +55,38 @@ void RegistryNode::handle_message(const Envelope& envelope, std::string_view pay
     malformed_message_count_ += !handle_relayed_message(envelope.source, payload);
     return finish_event();
   }
-  const bool is_valid =
-      envelope.source.role == Role::registry
-          ? envelope.source.index < network_.get_registry_layout().replicas.size() &&
-                replica_.handle_message(envelope.source.index, payload, context_.get_time())
-          : endpoint_.handle_message(envelope.source, payload);
+  const bool is_from_member = envelope.source.role == Role::registry;
+  if (is_from_member) member_router_.handle_direct_datagram(envelope.source);
+  const bool is_valid = is_from_member ? handle_member_message(envelope.source, payload)
+                                       : endpoint_.handle_message(envelope.source, payload);
   malformed_message_count_ += !is_valid;
   finish_event();
+}
+
+bool RegistryNode::handle_member_message(NodeAddress member, std::string_view payload) {
+  return member.index < network_.get_registry_layout().replicas.size() &&
+         replica_.handle_message(member.index, payload, context_.get_time());
 }
 
 bool RegistryNode::handle_relayed_message(NodeAddress source, std::string_view payload) {
   std::optional<wire::RelayedRpcDatagram> datagram = rpc::parse_relayed(payload);
   if (!datagram) return false;
   const NodeAddress peer = rpc::get_peer(*datagram);
-  const bool joins_region_and_registry =
-      peer.role == (source.role == Role::registry ? Role::controller : Role::registry);
-  if (!is_replica(source.role) || !joins_region_and_registry || peer == address_) return false;
-  // This node can lack a replica that was just added.
+  if (!can_relay(source.role, peer.role) || peer == address_ || peer == source ||
+      (datagram->is_second_hop() && source.role != Role::registry)) {
+    return false;
+  }
+  // This node can lack a node that was just added.
   if (!network_.contains_node(peer) ||
-      network_.get_controller(*network_.find_placement(peer)).is_removed)
+      (is_replica(peer.role) && network_.get_controller(*network_.find_placement(peer)).is_removed))
     return true;
-  if (datagram->is_second_hop()) return endpoint_.handle_message(source, payload);
-  rpc::forward_datagram(context_, address_, source, std::move(*datagram));
-  return true;
+  if (!datagram->is_second_hop()) {
+    rpc::forward_datagram(context_, address_, source, std::move(*datagram));
+    return true;
+  }
+  if (peer.role != Role::registry) return endpoint_.handle_message(source, payload);
+  member_router_.handle_relayed_datagram(source, *datagram);
+  return handle_member_message(peer, datagram->payload());
 }
 
 void RegistryNode::handle_call(const rpc::Ticket& ticket, const std::string& request) {
@@ -90,6 +108,7 @@ void RegistryNode::handle_call(const rpc::Ticket& ticket, const std::string& req
 void RegistryNode::handle_timer() {
   if (const Time now = context_.get_time(); now >= next_maintenance_time_) {
     next_maintenance_time_ = now + maintenance_interval;
+    if (replica_.get_leader()) last_leader_time_ = now;
     replacer_.request_replacements(get_epoch(now), is_group_unused_, now);
     if (is_draining_ && replica_.is_ready()) replica_.resign_leadership(now);
     finish_event();
@@ -170,14 +189,26 @@ void RegistryNode::send_to_member(std::size_t member_index, std::string_view pay
   if (member_index >= replicas.size() ||
       (network_.get_controller(replicas[member_index]).is_removed && !is_needed))
     return;
-  context_.send_message({address_, {Role::registry, static_cast<std::uint32_t>(member_index)}},
-                        payload);
+  const NodeAddress member{Role::registry, static_cast<std::uint32_t>(member_index)};
+  start_member_detour(member);
+  member_router_.send_datagram(member, payload);
+}
+
+// After a partial cut, the only member that reaches a majority can have an older log than its
+// voters, so that nobody wins an election.
+void RegistryNode::start_member_detour(NodeAddress member) {
+  if (replica_.get_leader() || context_.get_time() < last_leader_time_ + min_detour_outage) return;
+  std::vector<NodeAddress> relays = customer::list_registry_members(network_);
+  std::erase_if(relays, [&](NodeAddress relay) { return relay == member || relay == address_; });
+  if (!relays.empty())
+    member_router_.start_detour(member, relays[++detour_counts_[member] % relays.size()]);
 }
 
 void RegistryNode::apply_entry(std::string_view entry) {
   end_outdated_leadership();
   table_.apply_entry(entry, [this](const wire::RegistryOperation& operation, Outcome outcome) {
     if (operation.has_charges()) charges_.apply_changes(operation.charges());
+    if (operation.has_assignment()) add_assignment(operation.assignment());
     if (operation.has_specification())
       specification_.apply_operation(operation.specification(), table_.get_cursor().term());
     if (leadership_) leadership_->handle_outcome(outcome);
@@ -191,6 +222,11 @@ void RegistryNode::add_unacknowledged_changes(UserId user, std::uint64_t first_r
     unacknowledged_changes_.add_changes(get_instance_address(host, index), first_revision,
                                         last_revision, context_.get_time());
   }
+}
+
+void RegistryNode::add_assignment(const wire::HostAssignment& assignment) {
+  unacknowledged_changes_.add_assignment(to_id<TerminalHostId>(assignment.host()),
+                                         context_.get_time());
 }
 
 void RegistryNode::handle_row(const wire::Customer& row) {
@@ -214,6 +250,7 @@ void RegistryNode::load_snapshot(std::string_view snapshot) {
   if (snapshot.empty()) return;
   const wire::RegistrySnapshot tables = table_.load_snapshot(snapshot);
   for (const wire::ChargeChanges& changes : tables.charges()) charges_.apply_changes(changes);
+  for (const wire::HostAssignment& assignment : tables.assignments()) add_assignment(assignment);
   specification_.load_snapshot(tables.specification());
   obligations_.load_records(tables);
   for (const std::uint32_t first_user : std::views::keys(table_.get_ranges())) {

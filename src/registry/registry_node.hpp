@@ -54,9 +54,13 @@ class RegistryNode final : public Node, private raft::Host {
   CustomerTable make_table();
   void add_unacknowledged_changes(UserId user, std::uint64_t first_revision,
                                   std::uint64_t last_revision);
+  void add_assignment(const wire::HostAssignment& assignment);
   void handle_row(const wire::Customer& row);
   /// Returns false if `payload` is malformed.
   bool handle_relayed_message(NodeAddress source, std::string_view payload);
+  bool handle_member_message(NodeAddress member, std::string_view payload);
+  /// Sends through the other members in turn, while this replica has long been without a leader.
+  void start_member_detour(NodeAddress member);
   void handle_call(const rpc::Ticket& ticket, const std::string& request);
   void end_outdated_leadership();
   void finish_event();
@@ -78,6 +82,9 @@ class RegistryNode final : public Node, private raft::Host {
   MemberReplacer replacer_{network_, RegionId{}, address_, replica_};
   Time next_maintenance_time_ = context_.get_time();
   Time next_record_time_ = Time::min();
+  Time last_leader_time_ = context_.get_time();  ///< When this replica last knew a leader.
+  rpc::Router member_router_{context_, address_};
+  std::map<NodeAddress, std::size_t> detour_counts_;
   rpc::Endpoint endpoint_;
   Environment environment_;
   std::unique_ptr<Leadership> leadership_;

@@ -27,7 +27,8 @@ std::optional<std::uint32_t> choose_successor(const HostStatus& host) {
   const Duration return_delay = min_return_delay * (1 << std::clamp(host.recent_failure_count - 1,
                                                                     0, max_return_delay_exponent));
   const bool is_return_due =
-      standby == 0 && std::min(host.instances[0].readiness, host.assignment_age) >= return_delay;
+      standby == 0 && !host.instances[0].has_detour &&
+      std::min(host.instances[0].readiness, host.assignment_age) >= return_delay;
   return is_return_due ? standby : std::nullopt;
 }
 

@@ -25,6 +25,7 @@ struct InstanceStatus {
   Duration silence{};
   Duration readiness{};  ///< For how long it has polled without a gap, after it had all rows.
   bool is_draining = false;
+  bool has_detour = false;  ///< Its machine is cut off from that of the leader.
 };
 
 /// What a leader has observed of one host.

@@ -27,6 +27,16 @@ class UnacknowledgedChanges {
     while (!intervals.empty() && intervals.front().last_revision <= revision) intervals.pop_front();
   }
 
+  /// Call when an assignment of `host` is applied. No earlier one gets a lease afterwards.
+  void add_assignment(TerminalHostId host, Time now) {
+    handover_ends_[host] = now + customer::max_lease_overlap;
+  }
+
+  /// True while the lease of an earlier assignment of `host` can last.
+  bool may_have_earlier_lease(TerminalHostId host, Time now) const {
+    return handover_ends_.contains(host) && now < handover_ends_.at(host);
+  }
+
   /// Returns the highest revision, at most `last_revision`, up to which no host can omit a change.
   /// `may_have_lease(host)` excludes further hosts.
   template <typename Predicate>
@@ -52,6 +62,7 @@ class UnacknowledgedChanges {
   }
 
   std::map<NodeAddress, std::deque<Interval>> hosts_;
+  std::map<TerminalHostId, Time> handover_ends_;
 };
 
 }  // namespace skylease::registry

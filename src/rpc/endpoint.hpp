@@ -58,6 +58,7 @@ class Endpoint {
   void reject_unanswered_calls();
   /// See `Router`.
   void start_detour(NodeAddress peer, NodeAddress relay) { router_.start_detour(peer, relay); }
+  bool has_detour(NodeAddress peer) const { return router_.has_detour(peer); }
 
   /// Returns false if `payload` is malformed.
   bool handle_message(NodeAddress source, std::string_view payload);

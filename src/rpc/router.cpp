@@ -1,5 +1,8 @@
 #include "rpc/router.hpp"
 
+#include <algorithm>
+#include <array>
+
 namespace skylease::rpc {
 namespace {
 
@@ -8,6 +11,8 @@ constexpr char relay_marker = '\0';
 /// Both exceed the interval of an idle caller's probes.
 constexpr Duration detour_duration = 1500ms;
 constexpr Duration direct_path_duration = 600ms;
+constexpr std::array relayed_roles{Role::controller, Role::registry, Role::terminal_host,
+                                   Role::api_agent};
 
 void send_relayed(NodeContext& context, const Envelope& envelope, NodeAddress peer,
                   wire::RelayedRpcDatagram& datagram) {
@@ -26,8 +31,9 @@ std::optional<wire::RelayedRpcDatagram> parse_relayed(std::string_view payload) 
   wire::RelayedRpcDatagram datagram;
   if (!is_relayed(payload) ||
       !datagram.ParseFromArray(payload.data() + 1, static_cast<int>(payload.size()) - 1) ||
-      (datagram.peer_role() != to_index(Role::controller) &&
-       datagram.peer_role() != to_index(Role::registry))) {
+      std::ranges::find(relayed_roles, datagram.peer_role(), [](Role role) -> std::uint32_t {
+        return to_index(role);
+      }) == relayed_roles.end()) {
     return std::nullopt;
   }
   return datagram;
@@ -45,14 +51,19 @@ void Router::start_detour(NodeAddress peer, NodeAddress relay) {
   path.detour_end = context_.get_time() + detour_duration;
 }
 
+bool Router::has_detour(NodeAddress peer) const {
+  const auto found = paths_.find(peer);
+  return found != paths_.end() && context_.get_time() < found->second.detour_end;
+}
+
 void Router::send_datagram(NodeAddress peer, std::string_view payload) {
   context_.send_message({address_, peer}, payload);
-  const auto found = paths_.find(peer);
-  if (found == paths_.end() || context_.get_time() >= found->second.detour_end) return;
+  if (!has_detour(peer)) return;
+  const Path& path = paths_.at(peer);
   wire::RelayedRpcDatagram datagram;
-  datagram.set_hears_destination(context_.get_time() < found->second.direct_end);
+  datagram.set_hears_destination(context_.get_time() < path.direct_end);
   datagram.set_payload(payload.data(), payload.size());
-  send_relayed(context_, {address_, found->second.relay}, peer, datagram);
+  send_relayed(context_, {address_, path.relay}, peer, datagram);
 }
 
 void Router::handle_direct_datagram(NodeAddress peer) {

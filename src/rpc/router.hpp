@@ -28,6 +28,7 @@ class Router {
   Router(NodeContext& context, NodeAddress address) : context_(context), address_(address) {}
 
   void start_detour(NodeAddress peer, NodeAddress relay);
+  bool has_detour(NodeAddress peer) const;
   void send_datagram(NodeAddress peer, std::string_view payload);
   void handle_direct_datagram(NodeAddress peer);
   /// `datagram` is on its second hop.

@@ -60,7 +60,8 @@ void ExternalTerminals::schedule_journey(const wire::Customer& row) {
   journey_queue_.emplace(journey_epochs_[user] = *next_epoch - 1, user);
 }
 
-void ExternalTerminals::advance_journeys() {
+std::vector<UserId> ExternalTerminals::advance_journeys() {
+  std::vector<UserId> moved_users;
   const Epoch epoch = get_epoch(context_.get_time());
   for (int count = 0; count < max_journey_steps_per_call && !journey_queue_.empty() &&
                       journey_queue_.begin()->first <= epoch;
@@ -68,8 +69,11 @@ void ExternalTerminals::advance_journeys() {
     const UserId user = journey_queue_.extract(journey_queue_.begin()).value().second;
     journey_epochs_.erase(user);
     wire::Customer row = cache_.get_rows().find_row(user).value();
-    if (has_journey(row) && !row.is_deleted()) apply_row(std::move(row));
+    if (!has_journey(row) || row.is_deleted()) continue;
+    if (row.has_itinerary()) moved_users.push_back(user);
+    apply_row(std::move(row));
   }
+  return moved_users;
 }
 
 void ExternalTerminals::record_bookings(const wire::Customer& row) {

@@ -140,6 +140,11 @@ void ExternalTerminals::start_terminals(Time process_start, bool is_takeover) {
     } else if (is_takeover && row.release_generation() > 0) {
       record_release(context_, user, row.release_generation());
     }
+    // The previous process can have shown that admission, so the request is overdue at once.
+    if (has_radio_decision(row)) {
+      overdue_times_[user] = context_.get_time();
+      overdue_queue_.emplace_front(context_.get_time(), user);
+    }
     apply_admission(row);
     if (has_journey(row)) schedule_journey(row);
   }
@@ -162,7 +167,7 @@ void ExternalTerminals::apply_row(Customer row) {
     track_move(*previous, row);
     // An overdue request that has its region's acknowledgement shows as admitted, and must stay so.
     if (row.repeat_count() != previous->repeat_count() && is_request_overdue(user) &&
-        !has_decision(user)) {
+        !has_decision(user) && !has_radio_decision(*previous)) {
       overdue_times_.erase(user);
       start_request_timeout(user);
     }
@@ -255,6 +260,13 @@ Epoch ExternalTerminals::get_first_request_epoch(UserId user) const {
   const ExternalRecord& last = *users.find_last_record(user);
   const ExternalRecord& current = *users.find_record(user, get_epoch(context_.get_time()));
   return get_lat_lon(current) != get_lat_lon(last) ? last.epoch : 0;
+}
+
+bool ExternalTerminals::has_radio_decision(const Customer& row) const {
+  const terminal::Terminal& state = terminals_.get_terminal(to_id<UserId>(row.user()));
+  return customer::has_request_in_flight(row) && state.admission.sequence == row.generation() &&
+         state.is_admitted() &&
+         (!state.admission.is_changing || row.phase() == Customer::REQUESTING);
 }
 
 bool ExternalTerminals::has_decision(UserId user) const {

@@ -40,6 +40,9 @@ class ExternalTerminals {
   void handle_forwarded_request(UserId user);
   /// Whether the customer has awaited a decision for so long that the API shows `commit_timeout`.
   bool is_request_overdue(UserId user) const;
+  /// Whether the terminal has an admission from its region that `row` lacks. That is the one of the
+  /// generation in flight, or of an earlier one that the registry has replaced without a decision.
+  bool has_radio_decision(const wire::Customer& row) const;
   /// Returns the users whose requests have become overdue, or still are, since the last call.
   std::vector<UserId> take_overdue_users();
   /// Call after each review.
@@ -48,7 +51,8 @@ class ExternalTerminals {
   /// used. That lasts only if `recover` or `restore` has made the registry lose generations.
   std::vector<std::pair<UserId, std::uint32_t>> list_used_sequences();
   /// Moves the terminals that follow itineraries, and lets others enter and leave their bookings.
-  void advance_journeys();
+  /// Returns the former. Their steps take effect in the next epoch.
+  std::vector<UserId> advance_journeys();
   Time get_next_journey_time() const {
     return journey_queue_.empty() ? infinite_time : get_epoch_start(journey_queue_.begin()->first);
   }

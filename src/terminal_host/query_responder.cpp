@@ -17,13 +17,13 @@ bool QueryResponder::is_valid(const wire::HostQuery& query) const {
   const auto is_own_user = [this](std::uint32_t user) {
     return user - users_.first_user < users_.user_count;
   };
-  if (query.has_get_live_states()) {
-    const auto& users = query.get_live_states().users();
+  const auto are_own_users = [&](const auto& users) {
     return std::cmp_less_equal(users.size(), max_snapshots_per_answer) &&
            std::ranges::all_of(users, is_own_user);
-  }
+  };
+  if (query.has_get_live_states()) return are_own_users(query.get_live_states().users());
   if (query.has_get_user() || query.has_watch_after_us() || query.has_list_terminals()) {
-    return is_own_user(query.user()) &&
+    return is_own_user(query.user()) && are_own_users(query.list_terminals().users()) &&
            query.list_terminals().max_count() <= max_snapshots_per_answer;
   }
   return query.has_find_name() || query.has_list_problems() || query.has_get_service_samples();
@@ -64,20 +64,23 @@ void QueryResponder::handle_timer() {
 
 wire::HostAnswer QueryResponder::answer_query(const wire::HostQuery& query) {
   const bool is_stale = needs_lease(query) && context_.get_time() >= registry_->get_lease_end();
-  wire::HostAnswer answer = read_state(query);
+  wire::HostAnswer answer = read_state(query, is_stale);
   answer.set_is_stale(is_stale);
-  for (wire::UserSnapshot& snapshot : *answer.mutable_snapshots())
-    snapshot.set_is_stale(is_stale || snapshot.is_stale());
+  if (!is_stale) return answer;
+  for (wire::UserSnapshot& snapshot : *answer.mutable_snapshots()) {
+    snapshot.set_is_stale(true);
+    snapshot.clear_has_radio_decision();  // It would say that the rest of the row is current.
+  }
   return answer;
 }
 
-wire::HostAnswer QueryResponder::read_state(const wire::HostQuery& query) {
+wire::HostAnswer QueryResponder::read_state(const wire::HostQuery& query, bool is_stale) {
   const auto user = to_id<UserId>(query.user());
   const Time now = context_.get_time();
   if (query.has_get_service_samples())
     return service_history_.get_samples(query.get_service_samples());
   if (query.has_watch_after_us())
-    return watcher_.watch_user(user, Time(query.watch_after_us()), now);
+    return watcher_.watch_user(user, Time(query.watch_after_us()), is_stale, now);
   if (query.has_list_terminals()) return lister_.list_terminals(user, query.list_terminals());
   if (query.has_find_name()) return lister_.find_name(query.find_name().name());
   wire::HostAnswer answer;

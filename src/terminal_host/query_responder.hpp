@@ -37,7 +37,7 @@ class QueryResponder {
   bool needs_lease(const wire::HostQuery& query) const;
   bool awaits_lease() const;
   wire::HostAnswer answer_query(const wire::HostQuery& query);
-  wire::HostAnswer read_state(const wire::HostQuery& query);
+  wire::HostAnswer read_state(const wire::HostQuery& query, bool is_stale);
 
   const World& world_;
   terminal::UserRange users_;

@@ -23,7 +23,9 @@ RegistryClient::RegistryClient(const Network& network, rpc::Endpoint& endpoint,
                                AssignmentTracker& assignments, PollAnnotator annotator,
                                RowHandler row_handler)
     : endpoint_(endpoint),
-      registry_(endpoint, [&network] { return customer::list_registry_members(network); }),
+      registry_(
+          endpoint, [&network] { return customer::list_registry_members(network); },
+          /*uses_detours=*/true),
       ranges_(std::move(ranges)),
       cache_(cache),
       assignments_(assignments),

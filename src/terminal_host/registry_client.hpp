@@ -26,8 +26,9 @@ class RegistryClient {
 
   /// Until then, the cache has every change that the registry has confirmed to anyone.
   Time get_lease_end() const { return lease_end_; }
-  /// Makes reads wait for a lease, as after a start. A standby has none.
-  void expect_lease() { lease_end_ = std::max(lease_end_, endpoint_.get_time()); }
+  /// Makes reads wait for a new lease, as after a start. Another instance has had one since the
+  /// last.
+  void expect_lease() { lease_end_ = endpoint_.get_time(); }
   /// True once the cache has had every committed row.
   bool has_caught_up() const { return has_caught_up_; }
   /// True while the registry sends rows, or is about to.

@@ -71,7 +71,7 @@ struct TerminalHost::Components {
         generator(world, terminal::get_initial_users(network, index), terminals, context),
         external_terminals(world, radio, users, terminals, cache, context),
         store(users, terminals, cache, disk, context),
-        watcher(world, terminals, cache, external_terminals),
+        watcher(world, terminals, cache, external_terminals, context.get_time()),
         lister(users, cache, watcher, context),
         responder(world, users, radio, terminals, watcher, lister, registry, context),
         meter(network, get_host_id(instance.options.address), cache.get_rows(), terminals, radio,
@@ -205,6 +205,8 @@ void TerminalHost::handle_row(wire::Customer row) {
   const auto user = to_id<UserId>(row.user());
   const std::optional<wire::Customer> previous = host.cache.get_rows().find_row(user);
   const bool has_left_fleet = previous && previous->fleet() != row.fleet();
+  const std::string fleet = row.fleet();
+  const bool has_itinerary = row.has_itinerary();
   host.meter.handle_row(row);
   // A superseded instance would date the moves that it has missed, and so the ranks, from now.
   if (host.catch_up_start ||
@@ -214,6 +216,8 @@ void TerminalHost::handle_row(wire::Customer row) {
     host.external_terminals.apply_row(std::move(row));
   }
   host.lister.mark_changed(user, has_left_fleet || (host.catch_up_start && !previous));
+  host.lister.set_fleet(user, fleet);
+  if (has_itinerary) host.lister.mark_step(user);
   if (user == host.users.get_user(0)) update_relay();
   if (host.relay) host.relay->mark_changed(user);
 }
@@ -309,7 +313,8 @@ void TerminalHost::handle_timer() {
   if (!host.catch_up_start) {
     if (instance_->initial_world) host.terminals.advance_report_version();
     host.generator.handle_timer();
-    host.external_terminals.advance_journeys();
+    for (const UserId user : host.external_terminals.advance_journeys())
+      host.lister.mark_step(user);
     host.terminals.handle_timer();
   }
   if (!host.catch_up_start || !instance_->assignment) host.store.save_if_due();
@@ -465,19 +470,24 @@ wire::HostAnswer TerminalHost::read_usage(const std::string& serialized_query) {
 void TerminalHost::handle_query(const wire::HostQuery& query,
                                 terminal_host::AnswerHandler handler) {
   if (query.has_read_usage()) return handler(read_usage(query.read_usage()));
-  const Assignment assignment = instance_->assignments.get_started_assignment();
-  if (!instance_->assignment && !query.has_get_service_samples() && !query.has_list_problems()) {
-    wire::HostAnswer answer;
-    answer.set_assignment(assignment);
-    answer.set_is_standby(true);
-    answer.set_is_stale(true);
-    return handler(std::move(answer));
-  }
-  components_->responder.handle_query(
-      query, [assignment, handler = std::move(handler)](wire::HostAnswer answer) {
-        answer.set_assignment(assignment);
-        handler(std::move(answer));
-      });
+  const bool reads_users = !query.has_get_service_samples() && !query.has_list_problems();
+  // A query can wait for a lease, so the assignment is that of the time of its answer.
+  auto send_answer = [this, reads_users, handler = std::move(handler)](wire::HostAnswer answer) {
+    if (reads_users && is_superseded()) {
+      answer.Clear();
+      answer.set_is_standby(true);
+      answer.set_is_stale(true);
+    }
+    answer.set_assignment(instance_->assignments.get_started_assignment());
+    handler(std::move(answer));
+  };
+  if (reads_users && is_superseded()) return send_answer({});
+  components_->responder.handle_query(query, std::move(send_answer));
+}
+
+bool TerminalHost::is_superseded() const {
+  return !instance_->assignment ||
+         instance_->assignments.get_started_assignment() > *instance_->assignment;
 }
 
 }  // namespace skylease

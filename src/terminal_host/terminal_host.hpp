@@ -64,6 +64,8 @@ class TerminalHost : public Node {
   /// Starts, replaces or keeps the relay, as the host's enrolment requires.
   void update_relay();
   void follow_assignment();
+  /// True for a standby, and for an instance that knows that its successor has started.
+  bool is_superseded() const;
   /// Frees all terminals, and keeps the rows.
   void replace_components();
 

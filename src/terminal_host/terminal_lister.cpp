@@ -33,6 +33,23 @@ void TerminalLister::mark_changed(UserId user, bool may_have_left_fleet) {
   entry.fleet_hash = 0;
 }
 
+void TerminalLister::set_fleet(UserId user, const std::string& fleet) {
+  entries_[users_.get_index(user)].fleet_hash = hash_fleet(fleet);
+}
+
+void TerminalLister::mark_step(UserId user) {
+  mark_due_steps();
+  steps_.emplace_back(get_epoch(context_.get_time()) + 1, user);
+}
+
+void TerminalLister::mark_due_steps() {
+  for (; !steps_.empty() && steps_.front().first <= get_epoch(context_.get_time());
+       steps_.pop_front()) {
+    Entry& entry = entries_[users_.get_index(steps_.front().second)];
+    entry.change_number = entry.link_change_number = take_change_number();
+  }
+}
+
 void TerminalLister::detect_changes(UserId user) {
   const std::size_t index = users_.get_index(user);
   if (index >= entries_.size() || entries_[index].change_number == 0) return;
@@ -61,6 +78,10 @@ bool TerminalLister::matches_listing(const wire::UserSnapshot& snapshot,
 wire::HostAnswer TerminalLister::list_terminals(UserId first_user,
                                                 const wire::TerminalListing& listing) {
   wire::HostAnswer answer;
+  for (const std::uint32_t user : listing.users())
+    *answer.add_snapshots() = watcher_.make_snapshot(to_id<UserId>(user), context_.get_time());
+  if (!listing.users().empty()) return answer;
+  mark_due_steps();
   std::uint32_t index = users_.get_index(first_user);
   const std::uint16_t fleet_hash = hash_fleet(listing.fleet());
   std::size_t row_bytes = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "terminal_host/user_watcher.hpp"
@@ -17,6 +18,10 @@ class TerminalLister {
 
   /// Call after a row was restored or changed.
   void mark_changed(UserId user, bool may_have_left_fleet);
+  /// Call after `mark_changed`, so that listings of other fleets need not read the row.
+  void set_fleet(UserId user, const std::string& fleet);
+  /// Call after a step along an itinerary, which snapshots show from the next epoch on.
+  void mark_step(UserId user);
   /// Call after each review. Ignores the users that were never marked.
   void detect_changes(UserId user);
   /// Returns the next page from `first_user` on. It can be empty before the last one.
@@ -30,11 +35,12 @@ class TerminalLister {
     std::int64_t fleet_change_number = 0;
     std::uint32_t link_hash = 0;
     std::uint16_t admission_hash = 0;
-    std::uint16_t fleet_hash = 0;  ///< 0 until a listing has read the current row.
+    std::uint16_t fleet_hash = 0;  ///< 0 while unknown.
   };
   static_assert(sizeof(Entry) == 32, "every deleted terminal keeps one");
 
   std::int64_t take_change_number();
+  void mark_due_steps();
   /// Whether the terminal may have left the listed fleet since the reader's previous scan.
   static bool is_fleet_change_due(const Entry& entry, const wire::TerminalListing& listing);
   bool matches_listing(const wire::UserSnapshot& snapshot,
@@ -46,6 +52,7 @@ class TerminalLister {
   NodeContext& context_;
   std::vector<Entry> entries_;  ///< By the index of a user, up to the last external terminal.
   std::int64_t last_change_number_ = 1;
+  std::deque<std::pair<Epoch, UserId>> steps_;  ///< With the first epoch that shows each.
 };
 
 }  // namespace skylease::terminal_host

@@ -45,17 +45,12 @@ wire::LinkSnapshot make_link_snapshot(const terminal::Link& link, Time expiry, T
   return snapshot;
 }
 
-/// Whether the region has committed the generation in flight, and has sent that to `terminal`.
-bool has_radio_decision(const wire::Customer& row, const terminal::Terminal& terminal) {
-  return customer::has_request_in_flight(row) && terminal.admission.sequence == row.generation() &&
-         terminal.is_admitted() && !terminal.admission.is_changing;
-}
-
 /// Requires `has_radio_decision`. The result is stale, because the registry can still state less.
 wire::UserSnapshot describe_radio_decision(wire::Customer row, const terminal::Terminal& terminal,
                                            Time now) {
   const terminal::AdmissionState& admission = terminal.admission;
   const bool has_later_terms =
+      admission.is_changing ||
       !customer::are_terms_equal(row.desired_terms(), row.requested_terms());
   row.set_phase(has_later_terms ? wire::Customer::CHANGING : wire::Customer::ADMITTED);
   *row.mutable_decision()->mutable_terms() = customer::to_wire_terms(admission.terms);
@@ -109,7 +104,7 @@ wire::UserSnapshot UserWatcher::describe_customer(const wire::Customer& row, Tim
   const auto user = to_id<UserId>(row.user());
   const terminal::Terminal& terminal = terminals_.get_terminal(user);
   const bool is_overdue = external_terminals_.is_request_overdue(user);
-  wire::UserSnapshot snapshot = is_overdue && has_radio_decision(row, terminal)
+  wire::UserSnapshot snapshot = is_overdue && external_terminals_.has_radio_decision(row)
                                     ? describe_radio_decision(row, terminal, now)
                                     : customer::describe_row(row, now);
   if (snapshot.state() == customer::admitted_state && terminal.is_admitted()) {
@@ -142,20 +137,23 @@ wire::UserSnapshot UserWatcher::make_snapshot(UserId user, Time now) const {
   return snapshot;
 }
 
-wire::HostAnswer UserWatcher::watch_user(UserId user, Time after, Time now) {
+wire::HostAnswer UserWatcher::watch_user(UserId user, Time after, bool is_stale, Time now) {
   wire::HostAnswer answer;
   if (watches_.size() == max_watch_count && !watches_.contains(user)) {
     // There are far fewer streams, so the least recently renewed watch is that of a closed one.
     watches_.erase(std::ranges::min_element(watches_, {},
                                             [](const auto& entry) { return entry.second.expiry; }));
   }
-  Watch& watch = watches_[user];
+  Watch& watch = watches_.try_emplace(user, Watch{.complete_time = now}).first->second;
   watch.expiry = now + watch_timeout;
+  watch.is_stale = is_stale;
   sample_user(user, watch, now);
   if (after == Time::min()) {
     *answer.add_snapshots() = make_snapshot(user, now);
     return answer;
   }
+  // A stream that comes from another instance or process continues with the current links.
+  answer.set_omits_changes(watch.complete_time > after && after >= start_time_);
   for (const wire::UserSnapshot& snapshot : watch.snapshots) {
     if (Time(snapshot.time_us()) > after) *answer.add_snapshots() = snapshot;
   }
@@ -171,17 +169,14 @@ void UserWatcher::sample_users(Time now) {
 
 void UserWatcher::sample_user(UserId user, Watch& watch, Time now) const {
   wire::UserSnapshot snapshot = make_snapshot(user, now);
-  wire::UserSnapshot state = snapshot;
-  state.clear_time_us();
-  // A vehicle's position and an expiry change in every epoch, which must not produce an event.
-  state.clear_position();
-  state.clear_revision();
-  state.clear_uplink_rate_bps();
-  for (wire::LinkSnapshot& link : *state.mutable_links()) link.clear_expiry_us();
-  std::string serialized_state = state.SerializeAsString();
+  if (watch.is_stale) snapshot.set_is_stale(true);
+  std::string serialized_state = customer::clear_continuous_parts(snapshot).SerializeAsString();
   if (serialized_state == watch.last_state) return;
   watch.last_state = std::move(serialized_state);
-  if (watch.snapshots.size() == max_snapshot_count) watch.snapshots.pop_front();
+  if (watch.snapshots.size() == max_snapshot_count) {
+    watch.complete_time = Time(watch.snapshots.front().time_us());
+    watch.snapshots.pop_front();
+  }
   watch.snapshots.push_back(std::move(snapshot));
 }
 

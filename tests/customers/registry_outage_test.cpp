@@ -33,6 +33,21 @@ class RegistryOutageTest : public CustomerClusterTest {
     return user;
   }
 
+  /// Makes the registry replace `generation` without a decision, by a report of a later one.
+  void restate_request(std::uint32_t user, std::uint32_t generation) {
+    wire::RegistryCall call;
+    append_row(*call.mutable_measured()->add_requests()->mutable_row(),
+               AdmissionRequest{.report = {.user = UserId{user}}, .sequence = generation + 1});
+    wire::RpcDatagram datagram;
+    datagram.set_fragment_count(1);
+    datagram.set_data(call.SerializeAsString());
+    for (const NodeAddress member : list_nodes(Role::registry)) {
+      cluster.call_node(member, [&] {
+        get_node(member).handle_message({customer_host, member}, datagram.SerializeAsString());
+      });
+    }
+  }
+
   HostAnswer find_name(const std::string& name) {
     wire::HostQuery query;
     query.mutable_find_name()->set_name(name);
@@ -116,15 +131,32 @@ TEST_F(RegistryOutageTest, AcknowledgedTermsClampTheDemandOfAStaleResponse) {
   }
 }
 
+TEST_F(RegistryOutageTest, RestartedHostStillShowsAnAcknowledgementThatTheRegistryLacks) {
+  const std::uint32_t user = admit_without_registry();
+  restart_nodes({customer_host});
+  run_for(1s);
+  EXPECT_EQ(read_terminal(user).snapshots().at(0).state(), "admitted");
+}
+
+TEST_F(RegistryOutageTest, AcknowledgementStaysShownWhenTheRegistryStartsTheNextGeneration) {
+  const std::uint32_t user = admit_without_registry();
+  const std::uint32_t generation =
+      change_terminal(user, {make_request(200'000)}).pending_generation();
+  restate_request(user, generation);
+  run_for(1s);
+  const wire::UserSnapshot snapshot = read_terminal(user).snapshots().at(0);
+  ASSERT_GT(snapshot.pending_generation(), generation);
+  EXPECT_EQ(snapshot.state(), "admitted");
+  EXPECT_EQ(snapshot.terms().min_rate_bps(), 100'000);
+  EXPECT_TRUE(snapshot.is_changing());
+}
+
 // See journal/bugs/requesting-after-admitted.md.
-TEST_F(RegistryOutageTest, KnownIssueSilentOrRestartedHostShowsRequestingAfterAdmitted) {
+TEST_F(RegistryOutageTest, KnownIssueSilentHostShowsRequestingAfterAdmitted) {
   const std::uint32_t user = admit_without_registry();
   const auto read_state = [&] { return read_terminal(user).snapshots().at(0).state(); };
   ASSERT_EQ(read_state(), "admitted");
   command_nodes({customer_host}, Operation::kill);
-  run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_state(), "admitted"), "requesting");
-  command_nodes({customer_host}, Operation::restart);
   run_for(1s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_state(), "admitted"), "requesting");
 }

@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <filesystem>
 #include <queue>
+#include <thread>
 
 #include "api/http_module.hpp"
 #include "runtime/system/child_process.hpp"
@@ -271,6 +272,36 @@ TEST_F(HttpServerTest, StreamIsChunkedOnlyForHttp11) {
           return std::exchange(chunk, std::nullopt);
         }});
     EXPECT_THAT(client.read_to_end(), EndsWith(expected_end));
+  }
+}
+
+TEST_F(HttpServerTest, StalledStreamEndsWithAWholeLineAndAnError) {
+  start_server({.idle_timeout = 200ms});
+  const Client client = open_client("GET /stream HTTP/1.0\r\n\r\n");
+  std::string lines;
+  for (int index = 0; index < 10'000; ++index) lines += std::string(99, 'x') + "\n";
+  auto chunk = std::make_shared<std::string>(std::move(lines));
+  const std::weak_ptr observer = chunk;
+  take_request().second({.read_chunk = [chunk = std::move(chunk)](const auto&) { return *chunk; }});
+  while (!observer.expired()) std::this_thread::sleep_for(10ms);
+  EXPECT_THAT(
+      client.read_to_end(),
+      EndsWith("x\n"
+               R"({"error":{"status":503,"message":"the client has not read the stream for )"
+               "0.2 s\"}}\n"));
+}
+
+TEST_F(HttpServerTest, PipelinedRequestStartsAtTheTimelyResponseToItsPredecessor) {
+  for (const bool is_timely : {true, false}) {
+    server_ = get_http_module().make_server();
+    port_ = server_->bind_port("127.0.0.1", 0).value();
+    start_server({.transfer_timeout = is_timely ? 60'000ms : 100ms});
+    const Client client = open_client("PUT /first HTTP/1.1\r\n\r\nPUT /second HTTP/1.1\r\n\r\n");
+    const HttpResponder respond = take_request().second;
+    std::this_thread::sleep_for(200ms);
+    const auto response_instant = std::chrono::steady_clock::now();
+    respond({});
+    EXPECT_EQ(take_request().first.arrival_instant >= response_instant, is_timely);
   }
 }
 

@@ -43,6 +43,12 @@ TEST(TakeoverPolicyTest, RepeatedFailuresDelayTheReturn) {
   EXPECT_EQ(get_next_assignment(host, 0), std::nullopt);
 }
 
+TEST(TakeoverPolicyTest, InstanceBehindADetourReturnsOnlyAfterAFailure) {
+  constexpr InstanceStatus relayed{.readiness = 1min, .has_detour = true};
+  EXPECT_EQ(choose_assignment(11, {relayed, ready, ready}), std::nullopt);
+  EXPECT_EQ(choose_assignment(11, {relayed, silent, silent}), 20);
+}
+
 TEST(TakeoverPolicyTest, RecoveredRegistryAdoptsALostAssignmentAndExceedsAllOthers) {
   EXPECT_EQ(get_next_assignment({0, 32, 1min, 0, {ready, ready, ready}}, 500), 32);
   EXPECT_EQ(get_next_assignment({0, 0, 1min, 0, {silent, ready, ready}}, 500), 5001);

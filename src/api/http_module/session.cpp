@@ -37,6 +37,10 @@ class Parser final : public http::request_parser<http::string_body> {
 
 constexpr std::size_t first_read_bytes = 1024;
 constexpr std::size_t discard_buffer_bytes = 16 << 10;
+/// The kernel keeps only this much unsent data of a stream, and a chunk ends at the first line
+/// break after as much. The rest of the socket's buffer is the room for the end of a stalled
+/// stream.
+constexpr int max_unsent_stream_bytes = 16 << 10;
 constexpr std::string_view continue_response = "HTTP/1.1 100 Continue\r\n\r\n";
 
 HttpError make_parse_error(const error_code& error, Duration timeout) {
@@ -95,6 +99,12 @@ std::chrono::milliseconds get_input_age(asio::ip::tcp::socket& socket) {
   return std::chrono::milliseconds(info.tcpi_last_data_recv);
 }
 
+/// 0 stands for no limit.
+void limit_unsent_bytes(asio::ip::tcp::socket& socket, int byte_count) {
+  ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &byte_count,
+               sizeof byte_count);
+}
+
 class Session : public std::enable_shared_from_this<Session> {
  public:
   Session(SessionContext& context, asio::ip::tcp::socket socket,
@@ -148,10 +158,15 @@ class Session : public std::enable_shared_from_this<Session> {
     if (!connection_->socket.is_open())
       throw boost::system::system_error(asio::error::connection_aborted);
     connection_->is_reading = false;
-    if (request->method != "GET") request->arrival_instant -= get_input_age(connection_->socket);
+    // A pipelined request starts once its predecessor is answered. If that took long, this process
+    // can have been paused, and the client can have given up, so the wait counts.
+    const auto start = request->arrival_instant =
+        std::max(request->arrival_instant - get_input_age(connection_->socket), pipeline_instant_);
     const auto completion = make_completion<HttpResponse>();
     context_.handler(std::move(*request), make_callback(completion));
     co_await wait_for_completion(*completion);
+    if (const auto now = Connection::Clock::now(); now < start + limits_.transfer_timeout)
+      pipeline_instant_ = now;
     if (completion->result) co_return std::move(*completion->result);
     co_return make_server_error(
         HttpStatus::unavailable,
@@ -248,6 +263,7 @@ class Session : public std::enable_shared_from_this<Session> {
                      self->connection_->is_reading = false;
                      input_end->set_value();
                    });
+    limit_unsent_bytes(connection_->socket, max_unsent_stream_bytes);
     // `read_chunk` has state, so it must not be copied for each call.
     const auto source = std::make_shared<HttpResponse>(response);
     while (true) {
@@ -259,21 +275,53 @@ class Session : public std::enable_shared_from_this<Session> {
       co_await wait_for_completion(*completion);
       if (!completion->result) co_return;
       const std::optional<std::string>& chunk = *completion->result;
-      // GCC 12 evaluates both branches of a conditional expression in the operand of `co_await`.
-      const asio::const_buffer body = chunk ? asio::buffer(*chunk) : asio::const_buffer();
-      if (version_ > 10) {
-        co_await write_buffers(http::make_chunk(body));
-      } else {
-        co_await write_buffers(body);
-      }
-      if (!chunk) co_return;
+      if (!chunk) break;
+      co_await write_lines(*chunk);
+      if (!is_stalled_) continue;
+      const HttpResponse error = make_error_response(
+          HttpStatus::unavailable, fmt::format("the client has not read the stream for {} s",
+                                               to_seconds(limits_.idle_timeout)));
+      co_await write_chunk(error.body);
+      break;
+    }
+    co_await write_chunk({});
+  }
+
+  /// Ends early, after a whole line, if the client stalls.
+  awaitable<void> write_lines(std::string_view lines) {
+    // A client's window opens in steps of up to megabytes, so a steady reader can seem silent for
+    // far longer than `transfer_timeout`.
+    asio::steady_timer stall_timer(stream_.get_executor());
+    while (!lines.empty() && !is_stalled_) {
+      stall_timer.expires_after(limits_.idle_timeout);
+      stall_timer.async_wait([self = shared_from_this()](const error_code& error) {
+        if (error || !self->connection_->socket.is_open()) return;
+        self->is_stalled_ = true;
+        limit_unsent_bytes(self->connection_->socket, 0);
+      });
+      const std::size_t byte_count =
+          std::min(lines.find('\n', max_unsent_stream_bytes), lines.size() - 1) + 1;
+      co_await write_chunk(lines.substr(0, byte_count));
+      lines.remove_prefix(byte_count);
+    }
+  }
+
+  /// An empty `text` ends the response.
+  awaitable<void> write_chunk(std::string_view text) {
+    const asio::const_buffer body = asio::buffer(text);
+    // GCC 12 evaluates both branches of a conditional expression in the operand of `co_await`.
+    if (version_ > 10) {
+      co_await write_buffers(http::make_chunk(body));
+    } else {
+      co_await write_buffers(body);
     }
   }
 
   template <typename Buffers>
   awaitable<void> write_buffers(Buffers buffers) {
     for (boost::beast::buffers_suffix unsent(buffers); asio::buffer_size(unsent) > 0;) {
-      table_.set_timeout(*connection_, limits_.transfer_timeout);
+      table_.set_timeout(*connection_,
+                         limits_.transfer_timeout + (is_stalled_ ? 0s : limits_.idle_timeout));
       unsent.consume(co_await stream_.async_write_some(unsent, use_awaitable));
     }
   }
@@ -329,6 +377,8 @@ class Session : public std::enable_shared_from_this<Session> {
   SessionStream stream_;
   boost::beast::flat_buffer buffer_{2 * max_header_bytes};
   bool is_over_limit_ = false;
+  Connection::Clock::time_point pipeline_instant_;  ///< Of the last timely response.
+  bool is_stalled_ = false;  ///< The client of a stream has read nothing for `idle_timeout`.
   // These describe the current request.
   unsigned version_ = 11;
   bool is_head_ = false;

@@ -4,10 +4,10 @@ from types import SimpleNamespace
 
 import pytest
 from customer_cluster import (
-    ONE_CUSTOMER_HOST, EventRecorder, admit_customers, connect_client, create_customers,
-    find_registry_leader, request_json, start_machines, wait_for_more_service,
+    ONE_CUSTOMER_HOST, admit_customers, connect_client, create_customers, request_json,
+    start_machines, wait_for_more_service,
 )
-from expected_failure import assert_promise, mark_known_issue, poll_condition, require_precondition
+from expected_failure import assert_promise, mark_known_issue
 from machine_network import MachineNetwork
 from process_cluster import wait_until
 from ring_cluster import run_for
@@ -24,27 +24,19 @@ def partition(program, tmp_path_factory):
     with start_machines(program, directory, "", ONE_CUSTOMER_HOST, network) as machines:
         edge, victim = machines["edge"], machines["victim"]
         client, isolated_client = connect_client(edge), connect_client(victim)
-        fleet_client = connect_client(victim, isolated_client.create_fleet_token("buyer"))
         start_s = edge.get_status()["time_s"]
         served_users = [admit_customers(client, 1, lon_deg=10 + 2 * index)[0] for index in range(8)]
-        sold, admitted = create_customers(client, 2, fleet="seller")
-        recorder = EventRecorder(isolated_client.stream_events("seller"))
-        recorder.wait_for_users(2)
+        [admitted] = create_customers(client, 1)
         wait_until(lambda: request_json(
             isolated_client, "GET", f"/v1/terminals/{admitted}/usage")[0] == 200)
 
         network.cut_paths("victim")
         wait_for_instance(edge, is_standby=True)
-        [created] = create_customers(client, 1)
-        client.get_terminal(sold).set_fleet("buyer")
         client.update_terminals([{"user": admitted, "admission": {"min_rate_bps": MIN_RATE_BPS}}])
         wait_for_more_service(client, admitted)
         run_for(edge, MAX_PENDING_S)
         result = SimpleNamespace(
-            grants=request_json(isolated_client, "GET", f"/v1/terminals/{created}/grants"),
-            fleet_read=request_json(fleet_client, "GET", f"/v1/terminals/{sold}"),
-            usage=request_json(isolated_client, "GET", f"/v1/terminals/{admitted}/usage"),
-            streamed=recorder.get_last_states()[admitted], stream_error=recorder.error)
+            usage=request_json(isolated_client, "GET", f"/v1/terminals/{admitted}/usage"))
 
         network.heal_cuts()
         wait_for_instance(edge, is_standby=False)
@@ -53,22 +45,6 @@ def partition(program, tmp_path_factory):
                               for user in served_users]
         result.max_byte_count = MIN_RATE_BPS / 8 * (edge.get_status()["time_s"] - start_s)
         return result
-
-
-@mark_known_issue("an isolated machine answers 404 for the grants of a confirmed terminal")
-def test_confirmed_terminal_exists(partition):
-    assert_promise(partition.grants[0] != 404, partition.grants)
-
-
-@mark_known_issue("an isolated machine answers 404 for a terminal that has joined a token's fleet")
-def test_confirmed_member_of_a_fleet_exists(partition):
-    assert_promise(partition.fleet_read[0] != 404, partition.fleet_read)
-
-
-@mark_known_issue("an isolated machine's event stream sends only heartbeats")
-def test_outdated_event_stream_is_marked_or_ends(partition):
-    state = partition.streamed
-    assert_promise(partition.stream_error or state.is_stale or state.min_rate_bps, state)
 
 
 @mark_known_issue("an isolated machine reports 0 s of owed time without a mark")
@@ -82,25 +58,3 @@ def test_outdated_usage_is_marked_or_refused(partition):
 def test_recorded_bytes_do_not_exceed_the_demand(partition):
     assert_promise(max(partition.byte_counts) <= partition.max_byte_count,
                    f"{partition.byte_counts} bytes of at most {partition.max_byte_count:.0f}")
-
-
-@mark_known_issue("a machine that reaches only a follower of the registry refuses all changes")
-def test_changes_commit_during_a_partial_cut(program, tmp_path):
-    network = MachineNetwork(tmp_path)
-    with start_machines(program, tmp_path, network=network) as machines:
-        [user] = create_customers(connect_client(machines["edge"]), 1)
-        leader = find_registry_leader(machines)
-        name = next(name for name in machines if name != leader)
-        client = connect_client(machines[name])
-        network.cut_paths(name, [leader])
-        responses = []
-
-        def try_change():
-            responses.append(
-                request_json(client, "PUT", f"/v1/terminals/{user}/demand", {"demand_bps": 1000}))
-            return responses[-1][0] == 200
-
-        has_committed = poll_condition(try_change, 12)
-        network.heal_cuts()
-        require_precondition(find_registry_leader(machines) == leader, "the leader has changed")
-        assert_promise(has_committed, responses[-1])
