@@ -6,6 +6,8 @@ namespace skylease::controller {
 namespace {
 
 constexpr std::size_t search_probe_count = 6;
+/// Under overload, this many probes are sent during the extension of the timeouts.
+constexpr int probe_backoff_divisor = 4;
 constexpr Duration isolation_timeout = 3s;
 
 }  // namespace
@@ -25,7 +27,7 @@ void GatewayMonitor::send_probes() {
   const Time now = environment_.get_time();
   // A replica that did not run sent no probe, so that time does not count as silence.
   last_reply_time_ = std::min(now, last_reply_time_ + (now - next_probe_time_));
-  next_probe_time_ = now + gateway_probe_interval;
+  next_probe_time_ = now + gateway_probe_interval + get_timeout_extension() / probe_backoff_divisor;
   send_probe(gateway_);
   if (get_silence() < gateway_search_threshold) return;
   const std::size_t gateway_count = environment_.network.gateways.size();
@@ -59,9 +61,13 @@ bool GatewayMonitor::handle_response(GatewayId gateway, const wire::TimeResponse
   return true;
 }
 
+Duration GatewayMonitor::get_timeout_extension() const {
+  return std::max(environment_.overload.get_extension(environment_.get_time()),
+                  std::min(environment_.replica.get_timeout_extension(), max_timeout_extension));
+}
+
 Duration GatewayMonitor::get_silence() const {
-  return environment_.get_input_time() - last_reply_time_ -
-         environment_.overload.get_extension(environment_.get_time());
+  return environment_.get_input_time() - last_reply_time_ - get_timeout_extension();
 }
 
 bool GatewayMonitor::has_contact() const { return get_silence() < gateway_contact_timeout; }

@@ -28,7 +28,9 @@ class GatewayMonitor {
   bool is_congested() const { return environment_.get_time() < congestion_end_; }
 
  private:
-  /// Omits the part that an overload of this replica or of the gateways explains.
+  /// By an overload of this replica, of its leader or of the gateways.
+  Duration get_timeout_extension() const;
+  /// Omits that extension.
   Duration get_silence() const;
   void send_probe(GatewayId gateway) const;
 

@@ -89,7 +89,9 @@ class ProposalQueue {
     if (unproposed_.empty() || !is_due || !environment_.replica.can_propose()) {
       return;
     }
-    next_flush_time_ = now + min_flush_interval;
+    // The syncs of an overloaded group would take the CPU time that its leader lacks.
+    next_flush_time_ = now + min_flush_interval +
+                       std::min(environment_.replica.get_timeout_extension() / 4, epoch_duration);
     for (std::string& batch : encode_ledger_batches(unproposed_)) {
       environment_.replica.propose_entry(std::move(batch), now);
     }

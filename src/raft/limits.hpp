@@ -32,7 +32,7 @@ inline constexpr Duration check_quorum_timeout = 400ms;
 /// Extends the timeouts before first contact, because members do not start at the same instant.
 inline constexpr Duration first_contact_grace = 600ms;
 /// A member runs at least this often, so that a longer gap measures a stall.
-inline constexpr Duration max_step_interval = 2 * heartbeat_interval;
+inline constexpr Duration max_step_interval = 3 * heartbeat_interval / 2;
 /// Bounds the delay of a failover under overload.
 inline constexpr Duration max_overload_extension = 2s;
 inline constexpr Duration transfer_timeout = 1s;

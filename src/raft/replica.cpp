@@ -138,7 +138,10 @@ void Replica::State::advance_roles(Time now) {
 void Replica::State::finish_event(Time now) {
   last_event_time = now;
   member.timeouts.begin_step(member.find_own_slot().has_value(), now);
-  member.overload_extension = member.timeouts.get_extension(now);
+  const Duration extension = member.timeouts.get_extension(now);
+  if (std::exchange(member.overload_extension, extension) == 0ms && extension > 0ms)
+    spdlog::info("this replica or its leader is overloaded; elections wait {} ms longer",
+                 extension / 1ms);
   advance_roles(now);
   applier.apply_committed_entries();
   if (applier.is_compaction_due() && member.host.prepare_snapshot()) {
