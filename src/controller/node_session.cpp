@@ -231,6 +231,14 @@ void NodeSession::handle_timer(Time now) {
   }
 }
 
+std::optional<Time> NodeSession::find_next_timeout(Time now) const {
+  if (!state_.connected || state_.burst != Burst::none ||
+      planner_.get_node(node_).status != scheduler::NodeStatus::responsive)
+    return std::nullopt;
+  const auto& passes = state_.pending_passes;
+  return (passes.empty() ? now : passes.front().sent) + unresponsive_timeout;
+}
+
 bool NodeSession::has_just_won() const {
   return state_.provisional && environment_.replica.is_leader();
 }

@@ -18,10 +18,14 @@ class NodeSession {
   void handle_hello(const wire::Hello& hello, GatewayId gateway);
   void handle_rejection(const wire::Rejection& rejection, GatewayId gateway);
   void handle_segment(const wire::SessionSegment& message, GatewayId gateway);
+  AccessNodeId get_node() const { return node_; }
   void set_gateway(GatewayId gateway) { gateway_ = gateway; }
 
   /// Repeats the fence and applies timeouts. `now` is the time of `Environment::get_input_time`.
   void handle_timer(Time now);
+  /// Returns the time of `handle_timer` before which it has nothing to do unless a message arrives,
+  /// or nothing if it needs every call. `now` is as there.
+  std::optional<Time> find_next_timeout(Time now) const;
   /// True from the end of the lease read-back until `connect_node`.
   bool can_connect() const { return state_.leases_complete && !state_.connected; }
   /// True while a large lease report is arriving. `now` is as in `handle_timer`.

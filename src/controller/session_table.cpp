@@ -21,12 +21,17 @@ NodeSession& SessionTable::open_session(AccessNodeId node) {
                 .first;
   }
   found->second.needed_epoch = epoch_;
-  return found->second.session;
+  return activate_session(found->second);
+}
+
+NodeSession& SessionTable::activate_session(Entry& entry) {
+  if (!std::exchange(entry.is_active, true)) active_entries_.push_back(&entry);
+  return entry.session;
 }
 
 NodeSession* SessionTable::find_session(AccessNodeId node) {
   const auto found = sessions_.find(node);
-  return found == sessions_.end() ? nullptr : &found->second.session;
+  return found == sessions_.end() ? nullptr : &activate_session(found->second);
 }
 
 void SessionTable::open_new_sessions() {
@@ -42,27 +47,43 @@ void SessionTable::begin_epoch(Epoch epoch) {
   for (auto& [node, entry] : sessions_) {
     if (planner_.get_node(node).get_lease_count() > 0) entry.needed_epoch = epoch;
   }
+  const auto is_idle = [&](const Entry* entry) {
+    return entry->needed_epoch + idle_session_epochs < epoch;
+  };
+  std::erase_if(active_entries_, is_idle);
   std::erase_if(sessions_, [&](const auto& entry) {
-    const bool idle = entry.second.needed_epoch + idle_session_epochs < epoch;
+    const bool idle = is_idle(&entry.second);
     if (idle) planner_.disconnect_node(entry.first);
     return idle;
   });
 }
 
 void SessionTable::update_sessions(Time connect_deadline) {
-  const std::size_t previous_count = std::exchange(responsive_count_, 0);
   const Time input_time = environment_.get_input_time();
+  if (input_time >= next_timeout_) {
+    next_timeout_ = infinite_time;
+    for (auto& [node, entry] : sessions_) activate_session(entry);
+  }
+  std::ranges::sort(active_entries_, {},
+                    [](const Entry* entry) { return entry->session.get_node(); });
+  const std::size_t previous_count =
+      std::exchange(responsive_count_, sessions_.size() - active_entries_.size());
   const bool awaits_reports =
       settling_since_ && environment_.get_time() < *settling_since_ + max_report_wait;
   bool has_unread_leases = false;
-  for (auto& [node, entry] : sessions_) {
-    entry.session.handle_timer(input_time);
-    if (entry.session.can_connect() && environment_.get_time() < connect_deadline)
-      entry.session.connect_node();
-    has_unread_leases |= entry.session.can_connect() ||
-                         (awaits_reports && entry.session.is_reading_leases(input_time));
-    responsive_count_ += planner_.get_node(node).status == scheduler::NodeStatus::responsive;
+  for (Entry* const entry : active_entries_) {
+    NodeSession& session = entry->session;
+    session.handle_timer(input_time);
+    if (session.can_connect() && environment_.get_time() < connect_deadline) session.connect_node();
+    has_unread_leases |=
+        session.can_connect() || (awaits_reports && session.is_reading_leases(input_time));
+    responsive_count_ +=
+        planner_.get_node(session.get_node()).status == scheduler::NodeStatus::responsive;
+    const std::optional<Time> timeout = session.find_next_timeout(input_time);
+    entry->is_active = !timeout;
+    next_timeout_ = std::min(next_timeout_, timeout.value_or(infinite_time));
   }
+  std::erase_if(active_entries_, [](const Entry* entry) { return !entry->is_active; });
   const Time now = environment_.get_time();
   if (previous_count == 0) settling_since_ = now;
   if (settling_since_ && !has_unread_leases &&

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "controller/node_session.hpp"
 #include "controller/reachability_monitor.hpp"
@@ -39,8 +40,11 @@ class SessionTable {
   struct Entry {
     NodeSession session;
     Epoch needed_epoch = 0;
+    bool is_active = false;  ///< It is in `active_entries_`. All others are responsive.
   };
 
+  /// Makes `update_sessions` visit `entry` at its next call.
+  NodeSession& activate_session(Entry& entry);
   bool is_handover_harmful(Time now) const;
 
   Environment& environment_;
@@ -49,6 +53,9 @@ class SessionTable {
   Epoch epoch_ = 0;
   ReachabilityMonitor reachability_;
   std::map<AccessNodeId, Entry> sessions_;
+  /// A tick visits only these, because reading every session took a twelfth of a leader's time.
+  std::vector<Entry*> active_entries_;
+  Time next_timeout_ = infinite_time;  ///< Of the other sessions, or earlier.
   std::uint64_t session_counter_ = 0;
   std::size_t needed_count_ = 0;  ///< Of the planner's needed nodes, when they were last opened.
   std::size_t responsive_count_ = 0;

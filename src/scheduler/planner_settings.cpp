@@ -23,6 +23,7 @@ bool has_setting_link(const UserState& user, Epoch first_epoch, Epoch last_epoch
 // A view shows an avoidance only seconds ahead, which can be long before an idle user's next
 // review.
 void Planner::queue_users_of_avoided_satellites() {
+  constexpr UserIndex prefetch_distance = 8;
   constexpr Epoch slice_count = min_view_lookahead_epochs / 2;
   const Epoch set_epoch = get_interval_start(epoch_) + avoidance_interval_epochs;
   const Epoch slice = epoch_ + min_view_lookahead_epochs - 1 - set_epoch;
@@ -30,6 +31,11 @@ void Planner::queue_users_of_avoided_satellites() {
   const auto end_index = static_cast<UserIndex>(users_.size() * (slice + 1) / slice_count);
   for (auto index = static_cast<UserIndex>(users_.size() * slice / slice_count); index < end_index;
        ++index) {
+    // The second stage follows a pointer that the first has loaded.
+    prefetch_object(users_[std::min(index + 2 * prefetch_distance, end_index - 1)]);
+    if (const TileTable* next_tile =
+            users_[std::min(index + prefetch_distance, end_index - 1)].tile_table)
+      prefetch_object(*next_tile);
     const UserState& user = users_[index];
     if (user.links.empty()) continue;
     TileTable& tile = *user.tile_table;

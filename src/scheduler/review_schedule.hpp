@@ -6,20 +6,26 @@
 #include <limits>
 #include <vector>
 
+#include "core/prefetch.hpp"
 #include "core/time.hpp"
 
 namespace skylease::scheduler {
 
 /// The epoch of each user's next review. Most reviews are rescheduled before they are due, so a
-/// vectorised scan of this table costs less than a calendar with a list of users per epoch.
+/// scan of the blocks that can be due costs less than a calendar with a list of users per epoch.
 class ReviewSchedule {
  public:
   /// Reviews lie less than 2^31 epochs after `first_epoch`.
   explicit ReviewSchedule(Epoch first_epoch) : first_epoch_(first_epoch) {}
 
   void set_review(std::uint32_t user_index, Epoch epoch) {
-    if (user_index / block_size >= blocks_.size()) blocks_.resize(user_index / block_size + 1);
-    blocks_[user_index / block_size].offsets[user_index % block_size] = get_offset(epoch);
+    const std::uint32_t block = user_index / block_size;
+    if (block >= blocks_.size()) {
+      blocks_.resize(block + 1);
+      min_offsets_.resize(block + 1, no_review);
+    }
+    blocks_[block].offsets[user_index % block_size] = get_offset(epoch);
+    min_offsets_[block] = std::min(min_offsets_[block], get_offset(epoch));
   }
 
   [[gnu::always_inline]] void prefetch_review(std::uint32_t user_index) const {
@@ -33,16 +39,20 @@ class ReviewSchedule {
   std::vector<std::uint32_t> take_due_reviews(Epoch epoch) {
     std::vector<std::uint32_t> user_indexes;
     const std::int32_t due_offset = get_offset(epoch);
+    std::vector<std::uint32_t> due_blocks;
     for (std::uint32_t block = 0; block < blocks_.size(); ++block) {
+      if (min_offsets_[block] > due_offset) continue;
+      due_blocks.push_back(block);
+      prefetch_object(blocks_[block]);
+    }
+    for (const std::uint32_t block : due_blocks) {
       auto& offsets = blocks_[block].offsets;
-      int due_count = 0;
-      for (const std::int32_t offset : offsets) due_count += offset <= due_offset;
-      for (std::uint32_t index = 0; due_count > 0; ++index) {
+      for (std::uint32_t index = 0; index < block_size; ++index) {
         if (offsets[index] > due_offset) continue;
         offsets[index] = no_review;
-        --due_count;
         user_indexes.push_back(block * block_size + index);
       }
+      min_offsets_[block] = std::ranges::min(offsets);
     }
     return user_indexes;
   }
@@ -51,7 +61,7 @@ class ReviewSchedule {
   static constexpr std::uint32_t block_size = 32;
   static constexpr std::int32_t no_review = std::numeric_limits<std::int32_t>::max();
 
-  struct Block {
+  struct alignas(64) Block {
     Block() { offsets.fill(no_review); }
     std::array<std::int32_t, block_size> offsets{};
   };
@@ -62,6 +72,7 @@ class ReviewSchedule {
 
   Epoch first_epoch_;
   std::vector<Block> blocks_;
+  std::vector<std::int32_t> min_offsets_;  ///< A lower bound for each block.
 };
 
 }  // namespace skylease::scheduler

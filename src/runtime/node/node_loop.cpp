@@ -32,6 +32,9 @@ constexpr Duration late_timer_threshold = 20ms;
 constexpr Duration shortage_wake_up_latency = 3ms;
 constexpr Duration shortage_duration = 500ms;
 constexpr Duration shortage_poll_interval = epoch_duration / 2;
+/// A leader acts on most messages only at its next tick. After this many in one epoch, a controller
+/// therefore wakes for none while its timer is that near.
+constexpr int busy_message_count = 30;
 constexpr Duration rotation_poll_interval = 10ms;
 constexpr Duration max_sleep = 1h;
 constexpr Duration trim_interval = 20s;
@@ -172,7 +175,9 @@ NodeLoop::Readiness NodeLoop::wait_for_events(const Node& node) {
   Duration timeout =
       std::clamp(node.get_next_timer(), node_time, node_time + max_sleep) - node_time;
   const bool defers = timeout <= epoch_duration && transport.can_defer(now);
-  const Time arrival = defers ? transport.get_next_urgent_arrival() : transport.get_next_arrival();
+  Time arrival = defers ? transport.get_next_urgent_arrival() : transport.get_next_arrival();
+  const bool awaits_tick = now < busy_end_ && timeout <= leader_tick_interval && arrival > now;
+  if (awaits_tick) arrival = infinite_time;
   const Time transport_time =
       std::min(round_up_time(arrival, batch_interval),
                round_up_time(transport.get_next_departure(), departure_interval));
@@ -183,11 +188,11 @@ NodeLoop::Readiness NodeLoop::wait_for_events(const Node& node) {
   if (polls_socket) {
     if (timeout > shortage_poll_interval) timeout /= 2;
     ++shortage_poll_count_;
-  } else if (is_receiving_burst_) {
+  } else if (is_receiving_burst_ && !awaits_tick) {
     timeout = std::min(timeout, batch_interval);
   }
 
-  const bool watches_socket = !polls_socket && timeout > batch_interval;
+  const bool watches_socket = !polls_socket && !awaits_tick && timeout > batch_interval;
   const short launcher_events =
       launcher && launcher->get_unsent_count() > 0 ? POLLIN | POLLOUT : POLLIN;
   std::array<pollfd, 5> descriptors{{
@@ -240,12 +245,18 @@ void NodeLoop::deliver_messages(Node& node, Time now) {
           std::max(std::min(wait_end_, now) - std::max(message->due_time, min_delivery_time_), 0us);
     }
     if (!message->envelope.is_deferrable) urgent_input_time_ = now;
+    if (resources_.role == Role::controller) count_message(now);
     node.handle_message(message->envelope, message->payload);
     advance_input_time();
     const Time end = get_record_time();
     min_delivery_time_ = end - std::exchange(deferral_, 0us);
     if (end - now >= delivery_slice) return;
   }
+}
+
+void NodeLoop::count_message(Time now) {
+  if (std::exchange(counted_epoch_, get_epoch(now)) != get_epoch(now)) message_count_ = 0;
+  if (++message_count_ == busy_message_count) busy_end_ = now + 2 * epoch_duration;
 }
 
 /// A satellite's heap peaks over a city, and a leader's with a burst of admissions. Without this,

@@ -75,6 +75,7 @@ class NodeLoop final : public NodeContext {
   /// Returns true if the sockets are empty.
   bool drain_sockets(const Readiness& ready, Time now);
   void deliver_messages(Node& node, Time now);
+  void count_message(Time now);
   void trim_heap_if_due(const Node& node, Time now);
   void flush_output(const Node& node);
   void handle_signal();
@@ -102,6 +103,9 @@ class NodeLoop final : public NodeContext {
   Time cpu_shortage_end_ = Time::min();
   Time last_timer_time_ = Time::min();    ///< When the last timer that fired was due.
   Time urgent_input_time_ = Time::min();  ///< Of the last message that was not deferrable.
+  Epoch counted_epoch_ = 0;
+  int message_count_ = 0;  ///< Of a controller, in `counted_epoch_`.
+  Time busy_end_ = Time::min();
   bool is_stopping_ = false;
   bool is_draining_ = false;
   bool is_cut_from_gateways_ = false;
