@@ -54,7 +54,7 @@ Epoch LinkAssessor::find_horizon(Radio& radio, const Link& link, BeamMask beams,
   const bool checks_intervals = link.grant.floor.unit_count > 0 || cqi < dip_tolerant_cqi;
   const Epoch current_epoch = clock_.get_current_epoch();
   const auto works_in = [&](Epoch epoch) {
-    return radio.get_cqi(link.grant.user, link.node, beams, epoch) >= cqi;
+    return radio.supports_cqi(link.grant.user, link.node, beams, epoch, cqi);
   };
   Epoch last_epoch = current_epoch + 1;  // The beams work until then.
   Epoch failing_epoch = std::numeric_limits<Epoch>::max();
@@ -82,11 +82,11 @@ Epoch LinkAssessor::find_horizon(Radio& radio, const Link& link, BeamMask beams,
 Epoch LinkAssessor::find_signal_horizon(const Link& link) const {
   const UserId user = link.grant.user;
   const Epoch epoch = clock_.get_current_epoch();
-  const Cqi cqi = radio_.get_cqi(user, link.node, all_beams, epoch);
-  if (cqi >= dip_tolerant_cqi) return find_horizon(radio_, link, all_beams, dip_tolerant_cqi);
+  if (radio_.supports_cqi(user, link.node, all_beams, epoch, dip_tolerant_cqi))
+    return find_horizon(radio_, link, all_beams, dip_tolerant_cqi);
   // A weak signal lasts as long as that of one beam, so rain causes no review in every epoch.
   Epoch horizon = 1;
-  for (BeamMask mask = cqi > 0 ? radio_.get_beams(user, link.node, epoch) : 0; mask != 0;
+  for (BeamMask mask = has_signal(link) ? radio_.get_beams(user, link.node, epoch) : 0; mask != 0;
        mask &= mask - 1) {
     const BeamMask beam = to_beam_mask(std::countr_zero(mask));
     if (radio_.get_cqi(user, link.node, beam, epoch) > 0)
@@ -103,7 +103,7 @@ Epoch LinkAssessor::assess_grant(const Link& link, bool has_uplink_minimum,
   const Epoch epoch = clock_.get_current_epoch();
   const BeamMask beam = to_beam_mask(grant.beam);
   const auto works_in = [&](Epoch test_epoch) {
-    return radio_.get_cqi(grant.user, link.node, beam, test_epoch) >= grant.cqi;
+    return radio_.supports_cqi(grant.user, link.node, beam, test_epoch, grant.cqi);
   };
   const bool is_working = works_in(epoch + 1);
   Radio& paired_radio = has_uplink_minimum ? floor_radio_ : radio_;

@@ -56,9 +56,10 @@ class Radio {
 
   /// Sets the current epoch, which never decreases. It is called before any other function.
   virtual void set_epoch(Epoch epoch) = 0;
-  /// A hint that calls for `user` follow.
+  /// These three are hints that calls for `user` follow. Each reads what the previous one loads.
+  virtual void prefetch_antenna(UserId /*user*/) const {}
   virtual void prefetch_user(UserId /*user*/) const {}
-  /// A hint, after that one, that queries of the signal of `node` follow, or also of its CQIs.
+  /// The calls are for the signal of `node`, or also for its CQIs.
   virtual void prefetch_link(UserId /*user*/, AccessNodeId /*node*/, bool /*needs_cqi*/) const {}
   virtual Observation get_observation(UserId user) = 0;
   /// An override only saves building the observation.
@@ -94,7 +95,10 @@ class Radio {
     return cqi;
   }
 
-  /// An override of these two only saves evaluating the channel.
+  /// An override of these three only saves evaluating the channel.
+  virtual bool supports_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch epoch, Cqi cqi) {
+    return get_cqi(user, node, beams, epoch) >= cqi;
+  }
   virtual bool has_signal(UserId user, AccessNodeId node, Epoch epoch) {
     return get_cqi(user, node, all_beams, epoch) > 0;
   }

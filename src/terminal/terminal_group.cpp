@@ -12,7 +12,10 @@
 namespace skylease::terminal {
 namespace {
 
-constexpr int reviews_per_prefetch = 16;
+/// Reviews are taken from the queue in groups of this size.
+constexpr int reviews_per_group = 64;
+/// Each stage of the prefetching for a review precedes the next by this many reviews.
+constexpr int prefetch_distance = 2;
 /// No horizon predicts the uplink rate of fragmented grants, so they are reviewed this often.
 constexpr Epoch fragment_review_epochs = 5;
 /// Searches wait at most this long for a backlog of the reviews of minimums.
@@ -344,21 +347,32 @@ void TerminalGroup::prefetch_links(const Terminal& terminal) const {
   }
 }
 
+// A pipeline, so that the three dependent cache misses of a review overlap with earlier reviews.
+void TerminalGroup::review_group(std::span<const UserId> users) {
+  const auto run_stage = [&](std::ptrdiff_t index, const auto& stage) {
+    if (index >= 0 && index < std::ssize(users)) stage(users[index]);
+  };
+  for (std::ptrdiff_t index = -3 * prefetch_distance; index < std::ssize(users); ++index) {
+    run_stage(index + 3 * prefetch_distance, [&](UserId user) { prefetch_user(user); });
+    run_stage(index + 2 * prefetch_distance, [&](UserId user) { radio_.prefetch_user(user); });
+    run_stage(index + prefetch_distance, [&](UserId user) { prefetch_links(get_terminal(user)); });
+    run_stage(index, [&](UserId user) { review_terminal(terminals_.get_terminal(user)); });
+  }
+}
+
 void TerminalGroup::review_terminals() {
   const Time slice_end = clock_.read_precise_time() + max_slice_duration;
   rooms_.set_review_delay(reviews_.get_delay(clock_.get_time()));
-  for (int review_count = 0; review_count < congestion_.get_limits().reviews_per_slice;
-       review_count += reviews_per_prefetch) {
-    boost::container::static_vector<UserId, reviews_per_prefetch> users;
-    while (users.size() < users.capacity()) {
+  for (int budget = congestion_.get_limits().reviews_per_slice; budget > 0;
+       budget -= reviews_per_group) {
+    boost::container::static_vector<UserId, reviews_per_group> users;
+    while (std::ssize(users) < std::min(budget, reviews_per_group)) {
       const std::optional<UserId> user = reviews_.pop_due_user(clock_.get_time());
       if (!user) break;
       users.push_back(*user);
     }
     if (users.empty()) break;
-    terminals_.prefetch_terminals(users);
-    for (const UserId user : users) prefetch_links(terminals_.get_terminal(user));
-    for (const UserId user : users) review_terminal(terminals_.get_terminal(user));
+    review_group({users.data(), users.size()});
     review_count_ += users.size();
     if (clock_.read_precise_time() >= slice_end) break;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -162,6 +163,7 @@ class TerminalGroup : public Node {
   void handle_answer(Terminal& terminal, RegionId region, const Answer& answer);
   void observe_term(RegionId region, Term term);
   void prefetch_links(const Terminal& terminal) const;
+  void review_group(std::span<const UserId> users);
   void review_terminals();
   /// Records the notices that are due, ahead of any backlog of reviews and searches.
   void suspend_preempted_users();

@@ -86,6 +86,7 @@ class TerminalTable {
   void prefetch_terminal(UserId user) const {
     prefetch_object(get_terminal(user));
     reviews_.prefetch_user(user);
+    radio_.prefetch_antenna(user);
   }
   /// Overlaps the cache misses of the terminals `get_user(row)`, which would otherwise be serial.
   template <typename Rows, typename UserGetter = std::identity>

@@ -10,6 +10,8 @@ namespace {
 constexpr std::int64_t scan_interval_ticks = 64;
 constexpr std::int64_t slot_count = 2 * scan_interval_ticks;
 constexpr std::size_t timers_per_scan_block = 1024;
+/// The number of deadlines is padded to a multiple of this.
+constexpr std::size_t timers_per_vector = 16;
 /// A slot frees its memory after a larger burst.
 constexpr std::size_t max_retained_slot_size = 512;
 
@@ -29,12 +31,13 @@ std::int64_t round_up_to_tick(Time time) {
 }  // namespace
 
 TimerWheel::TimerWheel(std::uint32_t timer_count, Time now)
-    : tick_(round_up_to_tick(now + 1us) - 1),
-      deadlines_(timer_count, unset_deadline),
-      slots_(slot_count) {}
+    : tick_(round_up_to_tick(now + 1us) - 1), slots_(slot_count) {
+  extend_timers(timer_count);
+}
 
 void TimerWheel::extend_timers(std::uint32_t timer_count) {
-  deadlines_.resize(timer_count, unset_deadline);
+  const std::size_t vector_count = (timer_count + timers_per_vector - 1) / timers_per_vector;
+  deadlines_.resize(vector_count * timers_per_vector, unset_deadline);
 }
 
 std::vector<std::uint32_t>& TimerWheel::get_slot(std::int64_t tick) {
@@ -59,14 +62,25 @@ void TimerWheel::cancel_timer(std::uint32_t index) { deadlines_[index] = unset_d
 
 void TimerWheel::scan_deadlines() {
   const std::uint16_t current_tick = wrap_tick(tick_);
+  const auto is_near = [current_tick](std::uint16_t deadline) {
+    // The highest bit of an unset or expired timer makes it distant, without a branch.
+    const std::uint16_t delay = wrap_tick(deadline - current_tick) | (deadline & tick_modulus);
+    return delay < std::uint16_t{scan_interval_ticks};
+  };
   for (std::size_t start = (tick_ & (scan_interval_ticks - 1)) * timers_per_scan_block;
        start < deadlines_.size(); start += scan_interval_ticks * timers_per_scan_block) {
     const std::size_t end = std::min(start + timers_per_scan_block, deadlines_.size());
-    for (std::size_t index = start; index < end; ++index) {
-      const std::uint16_t deadline = deadlines_[index];
-      // The highest bit of an unset or expired timer makes it distant, without a second branch.
-      if ((wrap_tick(deadline - current_tick) | (deadline & tick_modulus)) < scan_interval_ticks)
-        get_slot(deadline).push_back(index);
+    for (std::size_t first = start; first < end; first += timers_per_vector) prefetch_timer(first);
+    for (std::size_t first = start; first < end; first += timers_per_vector) {
+      // The compiler vectorizes this loop.
+      std::uint16_t near_count = 0;
+      for (std::size_t offset = 0; offset < timers_per_vector; ++offset)
+        near_count += is_near(deadlines_[first + offset]);
+      for (std::size_t index = first; near_count > 0; ++index) {
+        if (!is_near(deadlines_[index])) continue;
+        get_slot(deadlines_[index]).push_back(index);
+        --near_count;
+      }
     }
   }
 }

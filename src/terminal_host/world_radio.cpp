@@ -237,15 +237,14 @@ Cqi WorldRadio::get_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch ep
 
 bool WorldRadio::has_signal(UserId user, AccessNodeId node, Epoch epoch) {
   return (epoch >= epoch_ && get_antenna(user).lasting_signals.lasts_until(node, epoch)) ||
-         get_limited_cqi(user, node, terminal::all_beams, epoch, 1) > 0;
+         supports_cqi(user, node, terminal::all_beams, epoch, 1);
 }
 
 bool WorldRadio::has_lasting_signal(UserId user, AccessNodeId node, Epoch epoch, Epoch last_epoch) {
   LastingSignals& signals = get_antenna(user).lasting_signals;
   if (signals.lasts_until(node, last_epoch)) return true;
   const auto tolerates_dips = [&](Epoch test_epoch) {
-    return get_limited_cqi(user, node, terminal::all_beams, test_epoch,
-                           terminal::dip_tolerant_cqi) == terminal::dip_tolerant_cqi;
+    return supports_cqi(user, node, terminal::all_beams, test_epoch, terminal::dip_tolerant_cqi);
   };
   // An entry had `dip_tolerant_cqi` at its end, so it can be extended from there.
   if (!(signals.lasts_until(node, epoch) || tolerates_dips(epoch)) || !tolerates_dips(last_epoch))

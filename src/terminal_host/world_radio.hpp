@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
+#include "core/prefetch.hpp"
 #include "terminal/radio.hpp"
 #include "terminal/terminal_group.hpp"
 #include "terminal_host/lasting_signals.hpp"
@@ -37,6 +38,7 @@ class WorldRadio : public terminal::Radio {
   void handle_network_change();
 
   void set_epoch(Epoch epoch) override;
+  void prefetch_antenna(UserId user) const override { prefetch_object(get_antenna(user)); }
   void prefetch_user(UserId user) const override;
   void prefetch_link(UserId user, AccessNodeId node, bool needs_cqi) const override;
   terminal::Observation get_observation(UserId user) override;
@@ -46,6 +48,9 @@ class WorldRadio : public terminal::Radio {
   BeamMask get_beams(UserId user, AccessNodeId node, Epoch epoch) override;
   Cqi get_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch epoch) override;
   std::vector<AccessNodeId> find_candidate_nodes(UserId user) override;
+  bool supports_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch epoch, Cqi cqi) override {
+    return get_limited_cqi(user, node, beams, epoch, cqi) == cqi;
+  }
   bool has_signal(UserId user, AccessNodeId node, Epoch epoch) override;
   bool has_lasting_signal(UserId user, AccessNodeId node, Epoch epoch, Epoch last_epoch) override;
   bool has_past_signal_loss(UserId user, AccessNodeId node, Epoch first_epoch) override;

@@ -11,9 +11,34 @@ constexpr Epoch retained_epochs = 6 * avoidance_interval_epochs;
 constexpr double candidate_margin_km =
     max_tile_group_radius_km + earth_radius_km * to_radians(neighbour_angle_deg);
 /// All penalties of a tile cost as much as one single penalty per this many nearby satellites.
-constexpr std::size_t satellites_per_single_penalty = 16;
+constexpr std::size_t satellites_per_single_penalty = 8;
+/// Covers the tolerance of `compute_satellite_penalty_db`, and positions in single precision.
+constexpr double neighbour_margin_deg = 0.1;
+constexpr std::size_t usual_neighbour_count = 16;
 
 }  // namespace
+
+std::vector<SatelliteMotion> AvoidanceCache::Group::find_nearby_motions(
+    const Vec3& point, AccessNodeId satellite) const {
+  const auto victim = std::ranges::lower_bound(motions, satellite, {}, &SatelliteMotion::satellite);
+  if (victim == motions.end() || victim->satellite != satellite) return {};
+  const auto get_path = [&](std::size_t index) {
+    return Vec3{positions[index][0], positions[index][1], positions[index][2]} - point;
+  };
+  const Vec3 direction = normalize(get_path(victim - motions.begin()));
+  const double max_chord =
+      to_radians(neighbour_angle_deg + neighbour_margin_deg) + 2 * max_direction_change;
+  const double min_cosine = 1 - max_chord * max_chord / 2;
+  std::vector<SatelliteMotion> nearby_motions;
+  nearby_motions.reserve(usual_neighbour_count);
+  for (std::size_t index = 0; index < positions.size(); ++index) {
+    const Vec3 path = get_path(index);
+    const double along_km = dot(path, direction);
+    if (along_km * std::abs(along_km) >= min_cosine * std::abs(min_cosine) * dot(path, path))
+      nearby_motions.push_back(motions[index]);
+  }
+  return nearby_motions;
+}
 
 AvoidanceCache::Interval::Interval(const Network& network, SatelliteIndex& index, Epoch start_epoch)
     : start(network, index, start_epoch, candidate_margin_km),
@@ -39,8 +64,11 @@ const AvoidanceCache::Group& AvoidanceCache::get_group(Interval& interval, TileI
   for (const AccessNodeId satellite : interval.start.find_candidates(tile)) {
     const SatelliteFrame* start = interval.start.find_frame(satellite);
     const std::optional<SatelliteFrame>& end = interval.end.get_entry(satellite).frame;
-    if (start != nullptr && end && is_in_service(network_, satellite, epoch))
-      group.motions.push_back({satellite, start, &*end});
+    if (start == nullptr || !end || !is_in_service(network_, satellite, epoch)) continue;
+    group.motions.push_back({satellite, start, &*end});
+    const Vec3& position = start->position;
+    group.positions.push_back({static_cast<float>(position.x), static_cast<float>(position.y),
+                               static_cast<float>(position.z)});
   }
   group.max_direction_change = get_max_direction_change(group.motions);
   return group;
@@ -66,8 +94,10 @@ float AvoidanceCache::get_penalty_db(TileId tile, AccessNodeId satellite, Epoch 
   const Group& group = get_group(interval, tile, epoch);
   if (entries.size() >= group.motions.size() / satellites_per_single_penalty)
     return get_penalties(tile, epoch).get_penalty_db(satellite);
-  const float penalty_db = compute_satellite_penalty_db(
-      network_, group.motions, group.max_direction_change, get_tile_centre(tile), satellite);
+  const Vec3 centre = get_tile_centre(tile);
+  const float penalty_db =
+      compute_satellite_penalty_db(network_, group.find_nearby_motions(centre, satellite),
+                                   group.max_direction_change, centre, satellite);
   return entries.insert(entry, {satellite, penalty_db})->penalty_db;
 }
 

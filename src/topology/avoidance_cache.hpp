@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <map>
+#include <vector>
 
 #include "topology/avoidance.hpp"
 #include "topology/keyframe.hpp"
@@ -23,7 +25,13 @@ class AvoidanceCache {
 
  private:
   struct Group {
+    /// Returns a superset of `satellite` and its neighbours in the sky of `point`.
+    std::vector<SatelliteMotion> find_nearby_motions(const Vec3& point,
+                                                     AccessNodeId satellite) const;
+
     std::vector<SatelliteMotion> motions;
+    /// The start positions of `motions`. Their frames are scattered in memory.
+    std::vector<std::array<float, 3>> positions;
     double max_direction_change = 0;
   };
 
