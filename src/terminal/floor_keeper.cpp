@@ -166,6 +166,12 @@ void FloorKeeper::release_disconnected_floors(const Terminal& terminal, const Fl
 
 void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floors) {
   const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
+  // A higher modulation of held units counts before its result, but its claim can be lost.
+  const auto has_unconfirmed_rate = [&](const FloorView& view) {
+    return view.awaits_result && view.is_established() &&
+           static_cast<std::int64_t>(get_rate_bps(view.link->grant)) <
+               std::min<std::int64_t>(get_rate_bps(view.floor, view.bandwidth), min_rate_bps);
+  };
   std::int64_t rate_bps = 0;
   FloorParts parts;
   const auto add_parts = [&](const auto& is_selected) {
@@ -186,7 +192,7 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
   if (std::ranges::all_of(floors, &FloorView::is_contended)) {
     add_parts([](const FloorView& view) { return !view.is_durable && view.is_confirmed(); });
   }
-  if (rate_bps < min_rate_bps) return;
+  if (rate_bps < min_rate_bps || std::ranges::any_of(floors, has_unconfirmed_rate)) return;
   if (needs_floors) release_disconnected_floors(terminal, parts);
   trim_parts(parts, min_rate_bps);
   if (std::ranges::equal(floors, parts, {}, &FloorView::floor, &FloorPart::floor)) return;

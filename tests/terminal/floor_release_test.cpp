@@ -79,6 +79,23 @@ TEST_F(FloorRelease, FloorWithANoticeStaysUntilAnotherIsGuaranteed) {
   EXPECT_THAT(claims, Each(Not(AnyOf(IsClaim(0, release), IsClaim(1, release)))));
 }
 
+using SplitMinimum = GroupFixture;
+
+TEST_F(SplitMinimum, NoPartShrinksForAModulationWhoseClaimCanBeLost) {
+  claim_outcome.reset();
+  admit_user({.min_rate_bps = min_rate_bps});
+  // At CQI 9, these rates round up to 5 and 4 units, of which one is surplus.
+  send_map(0, 1, {{make_contended_grant({0, 4, 17})}});
+  send_map(1, 1, {{make_contended_grant({0, 4, 15})}});
+  run_until(get_epoch_start(1) + 10ms);
+  ASSERT_THAT(claims, testing::UnorderedElementsAre(IsClaim(0, minimum), IsClaim(1, minimum)));
+  for (const AccessNodeId node : {AccessNodeId{0}, AccessNodeId{1}})
+    send_claim_reply(node, {{user, ClaimOutcome::held}});
+  run_until(get_epoch_start(1) + 20ms);
+  EXPECT_THAT(claims.back(), IsClaim(1, minimum));
+  EXPECT_EQ(claims.back().row.floor, (Floor{0, 9, 3}));
+}
+
 using HigherMinimum = GroupFixture;
 
 TEST_F(HigherMinimum, OldFloorStaysUntilItsSuccessorStarts) {
