@@ -7,8 +7,9 @@ namespace {
 constexpr unsigned routine_turn_interval = 8;
 /// Likewise for the reviews with a deadline, against recoveries.
 constexpr unsigned deadline_turn_interval = 4;
-/// A user's periodic review has the same phase in each period of this length.
-constexpr Duration phase_period = max_horizon_epochs * epoch_duration / 2;
+/// A user's periodic review has the same phase in each period of this length. Two periods
+/// from any time of an epoch end within the horizon, so an idle user skips every second one.
+constexpr Duration phase_period = (max_horizon_epochs / 2 - 1) * epoch_duration;
 constexpr std::uint32_t users_per_periodic_tick = 80;
 /// A terminal without a link notices that after this time, reports it, and claims a standby.
 constexpr Duration link_check_delay = 500ms;

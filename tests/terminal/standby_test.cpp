@@ -35,5 +35,23 @@ TEST_F(StandbyTest, FreedSlotGoesToTheBestWaitingFloor) {
   EXPECT_EQ(group.get_links(user).at(0).node, AccessNodeId{2});
 }
 
+using IdleUser = GroupFixture;
+
+TEST_F(IdleUser, IsReviewedOncePerHorizon) {
+  radio.valid_epochs = 10'000;
+  admit_user();
+  send_map(0, 1, {{make_standby()}});
+  renew_links({0}, 2, 10);
+  std::vector<Time> review_times;
+  group.set_review_observer([&](const Terminal&) { review_times.push_back(context.now); });
+  renew_links({0}, 11, 600);
+  ASSERT_GE(review_times.size(), 4);
+  for (std::size_t index = 1; index < review_times.size(); ++index) {
+    const Duration interval = review_times[index] - review_times[index - 1];
+    EXPECT_GT(interval, 12s);
+    EXPECT_LE(interval, max_horizon_epochs * epoch_duration);
+  }
+}
+
 }  // namespace
 }  // namespace skylease::terminal
