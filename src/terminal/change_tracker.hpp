@@ -14,15 +14,19 @@ using BatchNumber = std::uint64_t;
 /// saves them. One batch is open. See journal/terminal-durability.md.
 class ChangeTracker {
  public:
-  explicit ChangeTracker(UserRange users) : users_(users), last_batches_(users.user_count) {}
+  explicit ChangeTracker(UserRange users) : users_(users) { extend_users(users.user_count); }
 
   void extend_users(std::uint32_t user_count) {
-    last_batches_.resize(users_.user_count = user_count);
+    users_.user_count = user_count;
+    is_open_.resize(user_count);
+    has_changed_.resize(user_count);
   }
   void mark_changed(UserId user) {
-    if (std::exchange(last_batches_[users_.get_index(user)], open_batch_) != open_batch_) {
-      open_users_.push_back(user);
-    }
+    const std::uint32_t index = users_.get_index(user);
+    if (is_open_[index]) return;
+    is_open_[index] = true;
+    has_changed_[index] = true;
+    open_users_.push_back(user);
   }
   /// Call if the application saves the batches.
   void enable_saving() { is_saving_ = true; }
@@ -36,6 +40,7 @@ class ChangeTracker {
   /// Returns the users of the open batch, and opens the next.
   std::vector<UserId> close_batch() {
     ++open_batch_;
+    for (const UserId user : open_users_) is_open_[users_.get_index(user)] = false;
     return std::exchange(open_users_, {});
   }
   /// Call once the users of all closed batches are durable.
@@ -47,7 +52,7 @@ class ChangeTracker {
   std::vector<UserId> list_changed_users() const {
     std::vector<UserId> users;
     for (std::uint32_t index = 0; index < users_.user_count; ++index) {
-      if (last_batches_[index] > 0) users.push_back(users_.get_user(index));
+      if (has_changed_[index]) users.push_back(users_.get_user(index));
     }
     return users;
   }
@@ -56,7 +61,9 @@ class ChangeTracker {
 
  private:
   UserRange users_;
-  std::vector<BatchNumber> last_batches_;  ///< By user; 0 before its first change.
+  /// These two are by user. With one bit each, they stay in the cache.
+  std::vector<bool> is_open_;
+  std::vector<bool> has_changed_;
   std::vector<UserId> open_users_;
   boost::unordered_flat_map<UserId, BatchNumber> awaited_batches_;  ///< Of `require_save`.
   bool is_saving_ = false;

@@ -234,6 +234,8 @@ bool TerminalGroup::handle_downlink(AccessNodeId node, const wire::Downlink& dow
     }
   }
   terminals_.prefetch_terminals(*answers, &Answer::user);
+  for (const Answer& answer : *answers)
+    radio_.prefetch_link(answer.user, node, /*needs_cqi=*/false);
   for (const Answer& answer : *answers) {
     if (radio_.has_signal(answer.user, node, clock_.get_current_epoch()))
       handle_answer(terminals_.get_terminal(answer.user), region, answer);

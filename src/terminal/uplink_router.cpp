@@ -115,12 +115,22 @@ AccessNodeId UplinkRouter::select_other_node(const Terminal& terminal, AccessNod
   return node;
 }
 
+RegionId UplinkRouter::find_region(const Terminal& terminal) const {
+  return terminal.admission.last_transmission == initial_time
+             ? network_.get_tile_region(terminal.report.tile, clock_.get_current_epoch())
+             : terminal.admission.region;
+}
+
+void UplinkRouter::prefetch_route(const Terminal& terminal) const {
+  const auto route = routes_.find({get_tile_group(terminal.report.tile), find_region(terminal)});
+  if (route != routes_.end())
+    radio_.prefetch_link(terminal.user, route->second, /*needs_cqi=*/false);
+}
+
 std::optional<AccessNodeId> UplinkRouter::select_node(const Terminal& terminal) {
   const UserId user = terminal.user;
   const TileId tile = terminal.report.tile;
-  const RegionId region = terminal.admission.last_transmission == initial_time
-                              ? network_.get_tile_region(tile, clock_.get_current_epoch())
-                              : terminal.admission.region;
+  const RegionId region = find_region(terminal);
   const std::pair key(get_tile_group(tile), region);
   if (const auto route = routes_.find(key); route != routes_.end()) {
     const AccessNodeId node = route->second;

@@ -31,6 +31,8 @@ class UplinkRouter {
         salt_(salt),
         probe_tokens_(probe_limit) {}
 
+  /// A hint that `select_node` follows.
+  void prefetch_route(const Terminal& terminal) const;
   /// Returns nothing if `terminal` has no signal from any access node.
   std::optional<AccessNodeId> select_node(const Terminal& terminal);
   /// Returns the nodes in view other than `preferred` in turn, or `preferred` if there is none.
@@ -51,6 +53,7 @@ class UplinkRouter {
     Time previous_turn_time = initial_time;
   };
 
+  RegionId find_region(const Terminal& terminal) const;
   Time get_failure_time(Path path);
   bool has_recent_receipt(Path path);
   Health get_health(Path path);

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/arena.h>
 
+#include "core/prefetch.hpp"
 #include "terminal/persistence.hpp"
 #include "terminal_host/terminal_log.hpp"
 
@@ -16,6 +17,7 @@ constexpr Duration snapshot_retry_delay = 500ms;
 /// About six rows, so that the arrival of all users causes no snapshot.
 constexpr std::int64_t append_budget_bytes_per_user = 128;
 constexpr std::uint64_t removal_write_id = 0;
+constexpr std::size_t prefetch_distance = 8;
 
 }  // namespace
 
@@ -76,7 +78,13 @@ void TerminalStore::write_record(const std::vector<UserId>& users, Operation ope
   record.set_started_assignment(started_assignment_);
   if (is_appending_) record.set_previous_revision(previous_revision);
   if (cache_.get_cursor().term() > 0) *record.mutable_cursor() = cache_.get_cursor();
-  for (const UserId user : users) {
+  for (std::size_t index = 0; index < users.size(); ++index) {
+    if (index + prefetch_distance < users.size()) {
+      const terminal::Terminal& later = terminals_.get_terminal(users[index + prefetch_distance]);
+      prefetch_object(later.user);
+      prefetch_object(later.admission);
+    }
+    const UserId user = users[index];
     const terminal::Terminal& terminal = terminals_.get_terminal(user);
     if (terminal.admission.phase != terminal::Phase::inactive)
       terminal::encode_admission(terminal, *record.add_admissions());
