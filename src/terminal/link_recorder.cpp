@@ -55,7 +55,9 @@ void LinkRecorder::close_rows(Link& link, Epoch end_epoch) const {
 }
 
 void LinkRecorder::apply_lapses(Link& link) const {
-  const std::vector<Lapse>& lapses = nodes_.get_node(link.node).lapses;
+  const NodeState& node = nodes_.get_node(link.node);
+  if (node.last_lapse_epoch <= link.start_epoch) return;
+  const std::vector<Lapse>& lapses = node.lapses;
   for (auto lapse = std::ranges::upper_bound(lapses, link.start_epoch, {}, &Lapse::start_epoch);
        lapse != lapses.end(); ++lapse) {
     const Epoch expiry_epoch =

@@ -384,7 +384,7 @@ void MapReceiver::apply_group_grants(const MapHeader& header, MapPart& part, boo
 }
 
 void MapReceiver::add_lapse(NodeState& node, Epoch start_epoch) {
-  if (!node.lapses.empty() && node.lapses.back().start_epoch == start_epoch) return;
+  if (std::exchange(node.last_lapse_epoch, start_epoch) == start_epoch) return;
   if (node.lapses.size() == congestion_.get_limits().max_lapse_count) {
     for (const UserId user : node.users_with_units)
       recorder_.record_lapses(terminals_.get_terminal(user));

@@ -31,6 +31,8 @@ struct NodeState {
   /// Oldest first. A link applies them when it is next visited, so a late map costs no more than
   /// a punctual one.
   std::vector<Lapse> lapses;
+  /// The `start_epoch` of the last lapse, which saves a cache miss for a link that is newer.
+  Epoch last_lapse_epoch = initial_epoch;
   /// `none` while the node serves. Otherwise each held link ends at its terminal's next review.
   LinkEndReason end_reason = LinkEndReason::map_timeout;
   /// A session outlasts an interruption, so that the node's return needs no resynchronisation.

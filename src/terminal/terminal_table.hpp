@@ -95,18 +95,15 @@ class TerminalTable {
     for (const auto& row : rows) radio_.prefetch_user(std::invoke(get_user, row));
   }
 
-  /// The same for rows that also need their user's signal from `node`, but not its links.
-  template <typename Rows, typename UserGetter = std::identity>
-  void prefetch_receivers(const Rows& rows, AccessNodeId node, UserGetter get_user = {}) const {
-    for (const auto& row : rows) {
-      const UserId user = std::invoke(get_user, row);
+  /// The same for `users` whose signal from `node` is needed, but not their links.
+  void prefetch_receivers(std::span<const UserId> users, AccessNodeId node) const {
+    for (const UserId user : users) {
       radio_.prefetch_antenna(user);
       prefetch_object(get_terminal(user).admission);
       prefetch_object(get_terminal(user).report);
     }
-    for (const auto& row : rows) radio_.prefetch_user(std::invoke(get_user, row));
-    for (const auto& row : rows)
-      radio_.prefetch_link(std::invoke(get_user, row), node, /*needs_cqi=*/false);
+    for (const UserId user : users) radio_.prefetch_user(user);
+    for (const UserId user : users) radio_.prefetch_link(user, node, /*needs_cqi=*/false);
   }
 
   /// Calls `visit(terminal)` for each of `users`, with the prefetching of `prefetch_terminals`.

@@ -244,6 +244,8 @@ int UplinkSender::append_row_group(RegionQueues& region, RowClass row_class) {
   RowQueue& queue = region.queues[row_class];
   const auto group_size = static_cast<int>(std::min(queue.due_count, rows_per_prefetch));
   terminals_.prefetch_terminals(std::views::take(queue.users, group_size));
+  for (const UserId user : std::views::take(queue.users, group_size))
+    router_.prefetch_route(terminals_.get_terminal(user));
   int row_count = 0;
   for (; row_count < group_size && region.can_send(row_class); ++row_count) {
     Terminal& terminal = terminals_.get_terminal(queue.users.front());
@@ -377,7 +379,7 @@ void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id,
   if (!is_late) region.repeated_rows -= entry.mapped().repeated_rows;
   region.window_rows =
       std::min(region.window_rows + row_count, congestion_.get_limits().max_window_rows);
-  terminals_.prefetch_terminals(entry.mapped().users);
+  terminals_.prefetch_receivers(entry.mapped().users, node);
   for (const UserId user : entry.mapped().users) {
     Terminal& terminal = terminals_.get_terminal(user);
     if (radio_.has_signal(user, node, clock_.get_current_epoch())) {
