@@ -206,3 +206,10 @@ Cores, as means from 20 to 136 s, and in brackets during the arrivals:
 
 The limits are those of [node-cost.md](node-cost.md#limits). **The machine was idle for 57% of the samples, yet access nodes waited for a CPU 5.5 times as long as they ran.** They all work at the same instant of an epoch.
 The profile is flat: `WorldRadio::get_signal` has 1.9% of the busy samples, and no other function has more than 1.6%. So the work has three parts: spread the peak, give hosts and access nodes less to do, and keep a shortage from creating more work.
+
+## The question after the work on overload
+
+Requests now have flow control, lateness no longer starts elections, and late access nodes keep their users. One machine shows that for 2 million users, but it has no forwarder that Raft shares with requests, and no 900 nodes on 8 cores.
+
+**Does `zanthe-10x-hotspots` keep its promises on 400 cores, with controllers beside gateways and a machine lost at a peak? If not, what are the first violations, and which role is late first?**
+The smallest cluster that answers this has those 400 cores, as 50 machines, and one that checks. The layout that collapsed had 13 machines for controllers and gateways, so this one has 14.
