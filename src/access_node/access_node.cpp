@@ -25,9 +25,11 @@ namespace access_node {
 namespace {
 
 constexpr Epoch no_epoch = std::numeric_limits<Epoch>::min();
-constexpr Duration max_map_spread = 75ms;
-/// Bounds the spread plus the lead of the clock, which leaves the rest to `MapAdvance`.
-constexpr Duration max_spread_earliness = 95ms;
+/// With this spread, a claim that leaves at the end of one epoch's maps still precedes the next
+/// map.
+constexpr Duration max_queried_spread =
+    2 * epoch_duration - last_map_offset - max_map_lead - room_query_interval;
+constexpr Duration query_memory = 10s;
 
 /// Returns how long before an epoch node `id` sends its maps. Nodes differ, to spread the load.
 Duration get_map_lead(AccessNodeId id) {
@@ -152,10 +154,12 @@ class AccessNode final : public Node, public BeamInspector {
         std::max({map_advance_.get_advance(), map_spread_.get_advance(), lead - map_lead_}),
         max_clock_error - clock_.get_max_lead());
   }
-  /// Preemptions on a contended beam depend on the time of its maps.
+  /// Preemptions on a contended beam depend on the time of its maps. Near one, terminals query
+  /// rooms.
   Duration get_max_spread() const {
     if (shared_.links.get_placement().has_contended_beam()) return 0ms;
-    return std::clamp<Duration>(max_spread_earliness - clock_.get_max_lead(), 0ms, max_map_spread);
+    const bool is_queried = self_.context.get_time() < search_expiry_ + query_memory;
+    return is_queried ? max_queried_spread : epoch_duration;
   }
   Time get_map_time(Epoch epoch) const {
     return get_epoch_start(epoch) - map_lead_ - get_advance();
@@ -188,7 +192,7 @@ class AccessNode final : public Node, public BeamInspector {
       map_spread_.begin_epoch(timer_delay, get_link_count(), get_max_spread());
     if (map_advance_.get_advance() >= max_map_advance / 3) paths_.note_cpu_shortage();
     paths_.send_probes(is_starting() || clock_.needs_samples());
-    announcer_.set_timer_delay(now - get_map_time(*next_epoch_));
+    announcer_.set_timer_delay(timer_delay);
     if (clock_.needs_terminal_time()) sample_next_host();
     // An epoch is skipped only once the next one's maps would be due without an advance. Hosts
     // detect a pause by that, so the spread of a punctual node counts.

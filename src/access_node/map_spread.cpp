@@ -15,8 +15,6 @@ constexpr int smoothing_divisor = 8;
 /// A node returns once its mean delay has been this many times below its limit.
 constexpr int return_divisor = 4;
 constexpr int return_delay_epochs = 50;
-/// With a smaller part of the longest advance, a node would stay among those that have not moved.
-constexpr double min_fraction = 0.2;
 /// Gateway probes leave with the maps, and need time for their replies.
 constexpr Duration max_increase_per_epoch = 10ms;
 /// Hosts expect a map near the mean arrival time of the previous ones.
@@ -24,8 +22,7 @@ constexpr Duration return_step = 1ms;
 
 }  // namespace
 
-MapSpread::MapSpread(AccessNodeId id)
-    : fraction_(Random(to_index(id)).draw_uniform(min_fraction, 1)) {}
+MapSpread::MapSpread(AccessNodeId id) : fraction_(Random(to_index(id)).draw_uniform(0, 1)) {}
 
 void MapSpread::begin_epoch(Duration timer_delay, std::size_t link_count, Duration max_advance) {
   const Duration limit =
