@@ -25,11 +25,10 @@ namespace access_node {
 namespace {
 
 constexpr Epoch no_epoch = std::numeric_limits<Epoch>::min();
-/// With this spread, a claim that leaves at the end of one epoch's maps still precedes the next
-/// map.
-constexpr Duration max_queried_spread =
-    2 * epoch_duration - last_map_offset - max_map_lead - room_query_interval;
-constexpr Duration query_memory = 10s;
+/// With a longer spread, the claims that terminals send at the end of one epoch's maps miss the
+/// next.
+constexpr Duration max_map_spread =
+    2 * epoch_duration - last_map_offset - max_map_lead - room_query_interval / 2;
 
 /// Returns how long before an epoch node `id` sends its maps. Nodes differ, to spread the load.
 Duration get_map_lead(AccessNodeId id) {
@@ -154,12 +153,9 @@ class AccessNode final : public Node, public BeamInspector {
         std::max({map_advance_.get_advance(), map_spread_.get_advance(), lead - map_lead_}),
         max_clock_error - clock_.get_max_lead());
   }
-  /// Preemptions on a contended beam depend on the time of its maps. Near one, terminals query
-  /// rooms.
+  /// Preemptions on a contended beam depend on the time of its maps.
   Duration get_max_spread() const {
-    if (shared_.links.get_placement().has_contended_beam()) return 0ms;
-    const bool is_queried = self_.context.get_time() < search_expiry_ + query_memory;
-    return is_queried ? max_queried_spread : epoch_duration;
+    return shared_.links.get_placement().has_contended_beam() ? 0ms : max_map_spread;
   }
   Time get_map_time(Epoch epoch) const {
     return get_epoch_start(epoch) - map_lead_ - get_advance();

@@ -10,7 +10,7 @@ namespace {
 
 using access_node::MapSpread;
 
-constexpr Duration max_advance = epoch_duration;
+constexpr Duration max_advance = 67ms;
 
 /// Access nodes that share one CPU, which runs their timers in the order of their times.
 class SharedCpu {
@@ -68,8 +68,8 @@ TEST(MapSpreadTest, NodesThatShareACpuWaitLessAndReturnWhenItIsFast) {
   EXPECT_EQ(cpu.count_advanced_nodes(), 0);
 }
 
-TEST(MapSpreadTest, NodesThatNeedMostOfACpuUseTheWholeEpoch) {
-  SharedCpu cpu(800, 110us);
+TEST(MapSpreadTest, NodesThatAllMoveStillUseTheUsualTime) {
+  SharedCpu cpu(800, 85us);
   cpu.run_epochs(50);
   EXPECT_LT(cpu.run_epochs(10), 10ms);
 }
@@ -123,10 +123,12 @@ class SpreadNodeTest : public AccessNodeTest {
   }
 };
 
-TEST_F(SpreadNodeTest, DelayedNodeSendsEachMapEarlier) {
+TEST_F(SpreadNodeTest, DelayedNodeSendsEachMapEarlierWithFullRenewals) {
   const Duration usual_lead = get_last_lead();
+  const Grant grant = get_grant(0);
   delay_timers();
   EXPECT_GT(get_last_lead(), usual_lead);
+  EXPECT_EQ(get_grant(0).renewal_epochs, grant.renewal_epochs);
   EXPECT_EQ(count_skipped_epochs(), 0);
 }
 
