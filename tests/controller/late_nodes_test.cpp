@@ -17,7 +17,7 @@ gateways = [{ lat_deg = 38, lon_deg = -10, zone = "a" }, { lat_deg = 38, lon_deg
             { lat_deg = 38, lon_deg = 14, zone = "c" }]
 populations = [
   { count = 5000, area = { lat_deg = 35, lon_deg = 0, radius_km = 5000 }, min_rate_share = 0.1, min_rate_kbps = 256, activity = "exponential", on_s = 2, off_s = 12 },
-  { name = "city", count = 30000, area = { lat_deg = 5, lon_deg = 0, radius_km = 5 }, min_rate_share = 0.02, min_rate_kbps = 256, activity = "exponential", on_s = 5, off_s = 30 }]
+  { name = "city", count = 40000, area = { lat_deg = 5, lon_deg = 0, radius_km = 5 }, min_rate_share = 0.02, min_rate_kbps = 256, activity = "exponential", on_s = 5, off_s = 30 }]
 faults = [{ at_s = 9.02, action = "kill", target = "busiest:city" },
           { at_s = 13.07, action = "pause", target = "busiest:city", duration_s = 0.5 },
           { at_s = 17.05, action = "cut", target = "busiest:city" }]
