@@ -1,4 +1,4 @@
-"""The answers of a machine that the network cuts off, and the records after its return."""
+"""The service records of a machine that the network cuts off, and after its return."""
 
 from types import SimpleNamespace
 
@@ -7,7 +7,6 @@ from customer_cluster import (
     ONE_CUSTOMER_HOST, admit_customers, connect_client, create_customers, request_json,
     start_machines, wait_for_more_service,
 )
-from expected_failure import assert_promise, mark_known_issue
 from machine_network import MachineNetwork
 from process_cluster import wait_until
 from ring_cluster import run_for
@@ -26,7 +25,7 @@ def partition(program, tmp_path_factory):
         client, isolated_client = connect_client(edge), connect_client(victim)
         start_s = edge.get_status()["time_s"]
         served_users = [admit_customers(client, 1, lon_deg=10 + 2 * index)[0] for index in range(8)]
-        [admitted] = create_customers(client, 1)
+        [admitted] = create_customers(client, 1, fleet="ships")
         wait_until(lambda: request_json(
             isolated_client, "GET", f"/v1/terminals/{admitted}/usage")[0] == 200)
 
@@ -36,7 +35,8 @@ def partition(program, tmp_path_factory):
         wait_for_more_service(client, admitted)
         run_for(edge, MAX_PENDING_S)
         result = SimpleNamespace(
-            usage=request_json(isolated_client, "GET", f"/v1/terminals/{admitted}/usage"))
+            usage=request_json(isolated_client, "GET", "/v1/fleets/ships/usage"),
+            csv_status=request_json(isolated_client, "GET", "/v1/fleets/ships/usage?format=csv")[0])
 
         network.heal_cuts()
         wait_for_instance(edge, is_standby=False)
@@ -47,14 +47,12 @@ def partition(program, tmp_path_factory):
         return result
 
 
-@mark_known_issue("an isolated machine reports 0 s of owed time without a mark")
 def test_outdated_usage_is_marked_or_refused(partition):
     status, usage = partition.usage
-    assert_promise(status != 200 or usage.get("is_stale")
-                   or usage["served_s"] + usage["outage_s"] + usage["unknown_s"] > 0, usage)
+    assert status == 200 and usage["is_stale"], usage
+    assert partition.csv_status == 503
 
 
-@mark_known_issue("the bytes of an isolated instance and of its successor are added")
 def test_recorded_bytes_do_not_exceed_the_demand(partition):
-    assert_promise(max(partition.byte_counts) <= partition.max_byte_count,
-                   f"{partition.byte_counts} bytes of at most {partition.max_byte_count:.0f}")
+    assert max(partition.byte_counts) <= partition.max_byte_count, (
+        f"{partition.byte_counts} bytes of at most {partition.max_byte_count:.0f}")
