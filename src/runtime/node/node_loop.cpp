@@ -26,11 +26,8 @@ constexpr int message_to_query_time_ratio = 4;
 /// After an interruption of this length, the socket can no longer be assumed to be empty.
 constexpr Duration min_stall = 2ms;
 constexpr Duration late_timer_threshold = 20ms;
-/// Wake-ups are most of an access node's CPU time. One that waits this long for a CPU therefore
-/// wakes for only one message between two timers, and then reads its socket twice per epoch. That
-/// ends once `shortage_duration` has passed without such a wait.
-constexpr Duration shortage_wake_up_latency = 3ms;
-constexpr Duration shortage_duration = 500ms;
+/// An access node that has waited long for a CPU wakes for only one message between two timers, and
+/// then reads its socket at this interval.
 constexpr Duration shortage_poll_interval = epoch_duration / 2;
 /// A leader acts on most messages only at its next tick. After this many in one epoch, a controller
 /// therefore wakes for none while its timer is that near.
@@ -170,7 +167,10 @@ NodeLoop::Readiness NodeLoop::wait_for_events(const Node& node) {
   const ControlChannel* const launcher = is_rotating ? nullptr : resources_.launcher;
   const Time now = get_record_time();
   const Time node_time = now + clock_offset_;
-  const Duration batch_interval = get_batch_interval(resources_.role);
+  // Half as many wake-ups save 30% of a gateway's CPU time.
+  const bool doubles_batches =
+      resources_.role == Role::gateway && wake_ups_.has_high_mean_latency();
+  const Duration batch_interval = get_batch_interval(resources_.role) * (doubles_batches ? 2 : 1);
   const Duration departure_interval = resources_.role == Role::gateway ? batch_interval : 1ms;
   Duration timeout =
       std::clamp(node.get_next_timer(), node_time, node_time + max_sleep) - node_time;
@@ -183,11 +183,12 @@ NodeLoop::Readiness NodeLoop::wait_for_events(const Node& node) {
                round_up_time(transport.get_next_departure(), departure_interval));
   timeout = std::clamp(transport_time, now, now + timeout) - now;
   if (is_rotating) timeout = std::min(timeout, rotation_poll_interval);
-  const bool polls_socket = resources_.role == Role::access_node && now < cpu_shortage_end_ &&
+  const bool polls_socket = resources_.role == Role::access_node &&
+                            wake_ups_.has_recent_long_latency(now) &&
                             urgent_input_time_ >= last_timer_time_ && timeout <= epoch_duration;
+  if (polls_socket || doubles_batches) ++shortage_poll_count_;
   if (polls_socket) {
     if (timeout > shortage_poll_interval) timeout /= 2;
-    ++shortage_poll_count_;
   } else if (is_receiving_burst_ && !awaits_tick) {
     timeout = std::min(timeout, batch_interval);
   }
@@ -210,8 +211,8 @@ NodeLoop::Readiness NodeLoop::wait_for_events(const Node& node) {
   wait_end_ = now + timeout;
 
   const Duration elapsed = get_record_time() - now;
-  if (elapsed > timeout + shortage_wake_up_latency)
-    cpu_shortage_end_ = now + elapsed + shortage_duration;
+  if (timeout > 0us ? elapsed >= timeout : elapsed >= min_stall)
+    wake_ups_.add_latency(elapsed - timeout, now + elapsed);
   is_receiving_burst_ = descriptors[0].revents != 0 && elapsed < batch_interval / 4;
   // After a stall, the result of ppoll can be older than datagrams in the socket.
   const bool is_outdated = elapsed >= timeout + min_stall;

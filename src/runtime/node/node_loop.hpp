@@ -11,6 +11,7 @@
 #include "runtime/node/disk_writer.hpp"
 #include "runtime/node/history_recorder.hpp"
 #include "runtime/node/role_adapter.hpp"
+#include "runtime/node/wake_up_monitor.hpp"
 #include "runtime/system/machine_load.hpp"
 #include "runtime/system/run_clock.hpp"
 
@@ -100,7 +101,7 @@ class NodeLoop final : public NodeContext {
                               ///< back.
   Time wait_end_{};           ///< When the last wait should have ended at the latest.
   Time query_pause_end_ = Time::min();  ///< Until then, due messages go ahead of commands.
-  Time cpu_shortage_end_ = Time::min();
+  WakeUpMonitor wake_ups_;
   Time last_timer_time_ = Time::min();    ///< When the last timer that fired was due.
   Time urgent_input_time_ = Time::min();  ///< Of the last message that was not deferrable.
   Epoch counted_epoch_ = 0;
