@@ -50,20 +50,25 @@ void print_line(std::string_view text) {
 }
 
 void ProgressPrinter::request_status_line() {
-  if (missing_answer_count_ > 0) return;
-  std::vector<NodeAddress> hosts = supervisor_.list_nodes();
-  std::erase_if(hosts, [](NodeAddress node) { return node.role != Role::terminal_host; });
-  if (hosts.empty()) return print_timed_line("running");
+  if (!unanswered_hosts_.empty()) return;
+  unanswered_hosts_ = supervisor_.list_nodes();
+  std::erase_if(unanswered_hosts_,
+                [](NodeAddress node) { return node.role != Role::terminal_host; });
+  if (unanswered_hosts_.empty()) return print_timed_line("running");
   sums_.clear();
-  missing_answer_count_ = hosts.size();
-  for (const NodeAddress host : hosts) {
-    supervisor_.query_node(host, {}, std::bind_front(&ProgressPrinter::add_answer, this));
-  }
+  query_next_host();
+}
+
+// A host visits all of its terminals for the answer. All hosts at once would occupy every CPU.
+void ProgressPrinter::query_next_host() {
+  supervisor_.query_node(unanswered_hosts_.back(), {},
+                         std::bind_front(&ProgressPrinter::add_answer, this));
 }
 
 void ProgressPrinter::add_answer(const wire::NodeAnswer& answer) {
   for (const auto& [name, value] : answer.metrics()) sums_[name] += value;
-  if (--missing_answer_count_ > 0) return;
+  unanswered_hosts_.pop_back();
+  if (!unanswered_hosts_.empty()) return query_next_host();
   print_timed_line(fmt::format("admitted {:.0f}, refused {:.0f}, minimums served {:.0f} of {:.0f}",
                                sums_["admitted_users"], sums_["refused_users"],
                                sums_["min_rate_users_served"], sums_["min_rate_users"]));

@@ -33,18 +33,19 @@ class ProgressPrinter {
       : clock_(clock), supervisor_(supervisor), end_(end) {}
 
   void print_timed_line(std::string_view text) const;
-  /// Queries the terminal hosts, and prints a line when all have answered.
+  /// Queries the terminal hosts in turn, and prints a line when all have answered.
   void request_status_line();
   /// Prints what changed in `records` since the last call.
   void print_fault_changes(const std::vector<FaultRecord>& records);
 
  private:
+  void query_next_host();
   void add_answer(const wire::NodeAnswer& answer);
 
   const RunClock& clock_;
   Supervisor& supervisor_;
   Time end_;
-  std::size_t missing_answer_count_ = 0;
+  std::vector<NodeAddress> unanswered_hosts_;  ///< Only the last has been queried.
   Metrics sums_;
   /// The `end` of each record at the last call.
   std::vector<Time> printed_ends_;
