@@ -13,8 +13,6 @@ namespace {
 
 /// A leader sends each fence through this many gateways.
 constexpr int fence_path_count = 2;
-/// Repeating a smaller report of claims costs less than the delay of new ones.
-constexpr int large_report_segment_count = 3;
 /// Exceeds a lost Hello and the three round trips of a confirmed fence.
 constexpr Duration term_request_timeout = 800ms;
 static_assert(term_request_timeout > hello_interval + 3 * max_round_trip);
@@ -122,7 +120,6 @@ void RegionSession::open_session(const wire::Fence& fence) {
   stream_.emplace(relay_stream_timeouts)
       .set_max_backoff_factor(get_backoff_factor(self_.network, self_.limits));
   fence_repeat_count_ = 0;
-  large_report_sequence_ = 0;
   if (!has_leases_) lease_expiry_ = self_.context.get_time() + shared_.lease_duration;
 
   std::vector<std::string> payloads =
@@ -151,7 +148,6 @@ void RegionSession::handle_segment(const Envelope& envelope, const wire::Session
     route_.note_message(envelope);
   }
   if (content.acknowledged() > 0) fence_reply_.reset();
-  if (content.acknowledged() >= large_report_sequence_) large_report_sequence_ = 0;
 
   const std::vector<std::string> payloads = stream_->receive_segment(content);
   std::uint64_t sequence = stream_->get_delivered_sequence() - payloads.size();
@@ -235,16 +231,11 @@ void RegionSession::handle_epoch() {
 
 void RegionSession::report_claims(int interval_epochs) {
   if (!shared_.serving || stream_->get_backlog() > self_.limits.max_report_backlog_segments) return;
-  // The next report would repeat the claims of one that a late leader has yet to read.
-  if (large_report_sequence_ > 0) return;
   wire::LeaseReport report;
-  int segment_count = 0;
-  const auto enqueue_report = [&] {
-    const std::uint64_t sequence = stream_->enqueue_payload(report.SerializeAsString());
-    if (++segment_count >= large_report_segment_count) large_report_sequence_ = sequence;
-  };
-  split_rows(shared_.links.list_due_reports(region_, interval_epochs), *report.mutable_claims(),
-             enqueue_report, get_report_budget_bytes(self_));
+  split_rows(
+      shared_.links.list_due_reports(region_, interval_epochs), *report.mutable_claims(),
+      [&] { stream_->enqueue_payload(report.SerializeAsString()); },
+      get_report_budget_bytes(self_));
 }
 
 void RegionSession::require_term() {

@@ -106,8 +106,6 @@ class RegionSession {
   /// The first segment of the session, until the leader acknowledges it.
   std::optional<wire::StreamSegment> fence_reply_;
   int fence_repeat_count_ = 0;
-  /// The last segment of a large report of claims, or 0 once the leader has acknowledged it.
-  std::uint64_t large_report_sequence_ = 0;
   bool has_leases_ = false;
   Time lease_expiry_ = infinite_time;
   int epochs_since_segment_ = 0;

@@ -131,16 +131,6 @@ TEST_F(ClaimTest, NewSessionGetsUnadoptedClaimsWithItsLeases) {
   }
 }
 
-TEST_F(ClaimTest, LargeReportIsNotRepeatedBeforeItsAcknowledgement) {
-  constexpr int claim_count = 1000;
-  for (int user = 0; user < claim_count; ++user) send_claim(make_claim(user, 0, 1, user % 16));
-  run_for(1500ms);
-  EXPECT_EQ(leader.claim_reports.size(), claim_count);
-  send_plan(leader, {});
-  run_for(claim_report_interval_epochs * epoch_duration);
-  EXPECT_EQ(leader.claim_reports.size(), 2 * claim_count);
-}
-
 TEST_F(ClaimTest, LowerModulationThatDoesNotFitKeepsTheHeldFloor) {
   send_plan(leader, {make_lease(1, 200, 10'000)});
   run_for(100ms);

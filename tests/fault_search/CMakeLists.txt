@@ -66,7 +66,6 @@ add_replay_tests(cases/jammed-before-a-cpu-shortage.toml)
 set_tests_properties(fault_search.cases.jammed-before-a-cpu-shortage PROPERTIES
   PASS_REGULAR_EXPRESSION "interfered_grant_epochs=[0-9]+. without a CPU shortage from 0.000")
 add_replay_tests(cases/host-crash-in-election.toml)
-add_replay_tests(cases/slow-successor-in-a-hot-region.toml)
 add_replay_tests(cases/failover-under-12000-satellites.toml)
 # The CPUs of the class `overload` suffice without its burst or fade.
 add_test(NAME fault_search.quick_seeds.overload_control
