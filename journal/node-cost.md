@@ -130,7 +130,7 @@ The first version kept its cached frames and signals when the network changed. A
 Both targets are missed, and so are the intermediate ones of 7.5 cores and 5 GiB.
 
 - **Terminal hosts** are the largest role. A review touches a terminal, its links, antenna, vehicle and timers, each on another page, and prefetches
-  stall on those pages too. One record for each user, with its links and position inline, would halve the pages. That was not built. The radio still takes a quarter.
+  stall on those pages too. One record for each user, with its links and position inline, would halve the pages. [host-cost.md](host-cost.md) has that and the later work.
 - **Access nodes** send six maps and beacons per epoch, because hosts divide each population separately, and a satellite therefore serves several hosts of one area. Hosts that divide the Earth would need other user identifiers.
 - **Memory** of `setting-storm` at c8d99eb3: hosts 2,400 MiB, controllers 2,320, access nodes 1,190 and the registry 210. `heaptrack` of a simulation gives these bytes per user:
 
