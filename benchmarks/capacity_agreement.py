@@ -4,6 +4,8 @@
 Each seed asks twice about a new population: for `capacity`, which is then simulated as the
 population's size, and for `admitted` of a population that is half as large again. The latter is
 also simulated with other arrival times, which shows how much the cluster's own result varies.
+Errors are shares of the area's capacity: the new population's `capacity` without the customers.
+docs/capacity.md promises that a run admits at most 3% of it less.
 
 Example: capacity_agreement.py --program build/release/skylease --count 50 --jobs 4
 """
@@ -28,9 +30,10 @@ SIMULTANEOUS_ARRIVAL = "arrival_s = 8\n"
 class Comparison(NamedTuple):
     predicted_count: int
     simulated_count: int
+    area_capacity: int
 
     def compute_error(self) -> float:
-        return (self.predicted_count - self.simulated_count) / max(self.simulated_count, 1)
+        return (self.predicted_count - self.simulated_count) / max(self.area_capacity, 1)
 
 
 def draw_network(generator: random.Random, lat_deg: float) -> str:
@@ -59,7 +62,8 @@ def draw_population(generator: random.Random, name: str, lat_deg: float, lon_deg
 def compare_seed(program: Path, seed: int) -> tuple[Comparison, ...]:
     generator = random.Random(seed)
     lat_deg = generator.uniform(-45, 45)
-    text = RUN + draw_network(generator, lat_deg) + draw_population(generator, "town", lat_deg, 8)
+    network = RUN + draw_network(generator, lat_deg)
+    text = network + draw_population(generator, "town", lat_deg, 8)
     new_population = draw_population(generator, "new", lat_deg, 8 + generator.choice([0, 0, 1, 5]))
     with tempfile.TemporaryDirectory() as directory:
         def run_command(command: str, scenario: str, *options: str) -> Any:
@@ -88,9 +92,12 @@ def compare_seed(program: Path, seed: int) -> tuple[Comparison, ...]:
         overfull = f"{text}count = {capacity * 3 // 2 + 1}\n"
         admitted_count = estimate_capacity("new", overfull)["admitted"]
         simulated_count = count_admissions(overfull + LATE_ARRIVAL)
-        return (Comparison(capacity, count_admissions(full + LATE_ARRIVAL)),
-                Comparison(admitted_count, simulated_count),
-                Comparison(count_admissions(overfull + SIMULTANEOUS_ARRIVAL), simulated_count))
+        area_capacity = estimate_capacity(
+            "new", f"{network}{new_population}count = 50\n")["capacity"]
+        return (Comparison(capacity, count_admissions(full + LATE_ARRIVAL), area_capacity),
+                Comparison(admitted_count, simulated_count, area_capacity),
+                Comparison(count_admissions(overfull + SIMULTANEOUS_ARRIVAL), simulated_count,
+                           area_capacity))
 
 
 def main() -> None:
@@ -106,13 +113,13 @@ def main() -> None:
     with ThreadPoolExecutor(arguments.jobs) as pool:
         for seed, row in zip(seeds, pool.map(partial(compare_seed, arguments.program), seeds)):
             rows.append(row)
-            print(f"seed {seed}:", "; ".join(
+            print(f"seed {seed}: the area holds {row[0].area_capacity};", "; ".join(
                 f"{entry.predicted_count} against {entry.simulated_count} "
                 f"({entry.compute_error():+.1%})" for entry in row), flush=True)
     for name, comparisons in zip(("capacity", "admitted", "second simulation"), zip(*rows)):
         errors = [comparison.compute_error() for comparison in comparisons]
-        print(f"{name}: {sum(abs(error) <= TOLERANCE for error in errors)} of {len(errors)} within "
-              f"{TOLERANCE:.0%}; errors from {min(errors):+.1%} to {max(errors):+.1%}")
+        print(f"{name}: {sum(error > TOLERANCE for error in errors)} of {len(errors)} are over "
+              f"{TOLERANCE:.0%} too high; errors from {min(errors):+.1%} to {max(errors):+.1%}")
 
 
 if __name__ == "__main__":

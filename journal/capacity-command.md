@@ -9,7 +9,7 @@ cluster's own admission control on the scenario's requests.
 
 ### Method
 
-The command submits the minimums of all populations within 3,000 km (farther with wide beams or backhaul limits), in order of arrival, but those of earlier populations first, to
+The command submits the minimums of all populations within 3,000 km (farther with wide beams or backhaul limits), in order of arrival (without `arrival_s`, the population comes after those before it), to
 the cluster's own [admission control](../docs/capacity.md#what-fits), and repeats refused requests as
 terminals do. If none of the population's is refused for capacity, it adds copies until one is.
 
@@ -33,17 +33,21 @@ room go on filling after the first refusal.
 ## Agreement with a cluster that has customers
 
 Three rules were considered for [who counts as an existing customer](bugs/capacity-offers-what-customers-hold.md). The populations of included files miss a population that is appended to a copy of the file.
-All other populations would put a town behind the population that is planned after it. So it is those that precede the chosen one.
+All other populations would put a town behind the population that is planned after it. So it is those that precede the chosen one, unless that has an `arrival_s`.
 
 `benchmarks/capacity_agreement.py`, seeds 1 to 50: 192 to 600 satellites of 1 to 16 beams, some with limited feeders or gateways, and a town that fills 20 to 90% of its area. The new population has the default `arrival_s`.
 
-| Within 3% of the simulation | fcdbfdfd | Now |
-|---|---|---|
-| `capacity`, against a population of that size. It can only err upwards | 33 | 38 |
-| `admitted`, for a population that is half as large again | 6 | 33 |
-| A second simulation of the latter, whose users arrive at one instant and not within 2 s | | 29 |
+The promise is that a run admits at most 3% of the area's capacity less. That capacity is the new population's `capacity` without the town.
 
-**The target of 3% on all 50 is missed.** `capacity` was at most 16 minimums too high. Its 12 misses are by at most 8, and all have under 110 admitted. The cluster differs from itself by up to 25%.
+| Against the simulation | Over 3% too high | Errors |
+|---|---|---|
+| `capacity`, against a population of that size. It can only err upwards | 9 of 50 | 0 to +19.0% |
+| `admitted`, for a population that is half as large again | 10 of 50 | -4.1 to +14.8% |
+| A second simulation of the latter, whose users arrive at one instant and not within 2 s | 0 of 50 | -16.2 to +1.7% |
+
+**The promise is missed** in 15 networks. The misses of `capacity` are by at most 8 minimums, in areas that hold at most 190. Those of `admitted` are by at most 9, except for 58 of 713 (seed 36) and 30 of 584 (seed 50), which were not traced.
+
+An earlier measurement divided by the new population's admissions, and counted errors in both directions. It had 38 (`capacity`) and 33 (`admitted`) within 3%, and 33 and 6 for fcdbfdfd. The attempts below use that measure.
 
 In the two misses that were traced, both forecasts got the same loads in nearly the same order. In one, the cluster's refused at an instant that did not limit the command's, after 18 users instead of 24.
 In the other, the command admitted more when it repeated the refused requests. So the forecast's result depends on its history, and 3% needs a forecast whose result does not. These did not help:

@@ -9,4 +9,4 @@ so a tile without any coverage is always found. Gateways and minimums are charge
 
 **Test.** The `test_validate_*` tests of `test_planning_agreement.py`, three of which were strict expected failures.
 
-**Cost.** `validate` takes 3.7 instead of 2.7 core-seconds for `zanthe`, and 73 instead of 50 for `zanthe-10x`; one run each. It still adds up the capacities of gateways that only some bent pipes reach.
+**Cost.** The first version [was up to 11 times slower and missed gaps](validate-misses-gaps-of-small-populations.md), and [listed false shortages](validate-lists-a-survivable-zone-loss.md). `validate` still adds up the capacities of gateways that only some bent pipes reach.

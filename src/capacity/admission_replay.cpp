@@ -11,9 +11,16 @@ constexpr Epoch retry_delay_epochs = 200;
 /// Limits the rounds of repeated requests between the service changes of a long scenario.
 constexpr int max_retry_round_count = 16;
 
-BookedLoad make_booking(AdmissionLoad load, const Itinerary& route) {
+Itinerary postpone_route(const Itinerary& route, Epoch epoch_count) {
+  std::vector<Waypoint> waypoints(route.get_waypoints().begin(), route.get_waypoints().end());
+  for (Waypoint& waypoint : waypoints) waypoint.epoch += epoch_count;
+  return {waypoints, route.get_radius_km(),
+          route.get_epochs().end - route.get_waypoints().back().epoch};
+}
+
+BookedLoad make_booking(AdmissionLoad load, const Itinerary& route, Epoch delay_epochs) {
   load.cell = load.backup_cell = std::nullopt;
-  return {load, route};
+  return {load, postpone_route(route, delay_epochs)};
 }
 
 }  // namespace
@@ -35,20 +42,16 @@ AdmissionReplay::AdmissionReplay(const Network& network, const Tunables& tunable
   while (!forecast_.is_window_complete()) forecast_.advance_epoch(epoch_);
 }
 
-void AdmissionReplay::submit_requests(std::span<Request> requests) {
+void AdmissionReplay::submit_requests(std::span<Request> requests, std::size_t submitted_count) {
   std::multimap<Time, std::pair<Request*, ServiceTerms>> changes;
-  for (Request& request : requests) {
+  for (Request& request : requests.subspan(submitted_count)) {
     for (const auto& [time, terms] : request.changes) changes.insert({time, {&request, terms}});
   }
-  std::size_t arrived_count = 0;
-  const std::size_t first_studied_index =
-      std::ranges::find_if(requests, &Request::is_studied) - requests.begin();
+  std::size_t arrived_count = submitted_count;
   const auto submit_arrivals = [&](Time end) {
     for (; arrived_count < requests.size() && requests[arrived_count].arrival <= end;
-         ++arrived_count) {
-      if (arrived_count == first_studied_index) repeat_requests(requests.first(arrived_count));
+         ++arrived_count)
       submit_terms(requests[arrived_count], requests[arrived_count].load.terms);
-    }
   };
   Time next_retry{};
   for (const auto& [time, change] : changes) {
@@ -74,7 +77,7 @@ SpareRates AdmissionReplay::compute_spare_rates_kbps(std::span<const AdmissionLo
 void AdmissionReplay::repeat_requests(std::span<Request> requests) {
   for (bool has_admitted = true;
        has_admitted && std::ranges::any_of(requests, &Request::is_repeated);) {
-    for (Epoch count = 0; count < retry_delay_epochs; ++count) forecast_.advance_epoch(++epoch_);
+    advance_to_retry();
     has_admitted = false;
     for (Request& request : requests) {
       if (!request.is_repeated()) continue;
@@ -84,21 +87,44 @@ void AdmissionReplay::repeat_requests(std::span<Request> requests) {
   }
 }
 
+void AdmissionReplay::advance_to_retry() {
+  if (epoch_ + retry_delay_epochs > route_delay_epochs_) {
+    // The delay doubles, because each step replaces all bookings.
+    const Epoch step_epochs = route_delay_epochs_ + retry_delay_epochs;
+    route_delay_epochs_ += step_epochs;
+    for (auto& [id, booking] : bookings_) {
+      forecast_.remove_booking(booking.handle);
+      booking.load.itinerary = postpone_route(booking.load.itinerary, step_epochs);
+      booking.handle = forecast_.add_booking(booking.load);
+    }
+  }
+  for (Epoch count = 0; count < retry_delay_epochs; ++count) forecast_.advance_epoch(++epoch_);
+}
+
 void AdmissionReplay::update_forecast(Request& request, int sign) {
   if (!request.admitted_terms || request.admitted_terms->min_rate_bps == 0) return;
   AdmissionLoad load = request.load;
   load.terms = *request.admitted_terms;
   if (!request.route) return sign > 0 ? forecast_.add_load(load) : forecast_.remove_load(load);
-  if (sign < 0) return forecast_.remove_booking(request.booking.value());
-  request.booking =
-      forecast_.add_booking(bookings_.emplace_back(make_booking(load, *request.route)));
+  if (sign < 0) {
+    forecast_.remove_booking(bookings_.at(request.booking_id).handle);
+    bookings_.erase(request.booking_id);
+    return;
+  }
+  request.booking_id = ++last_booking_id_;
+  Booking& booking = bookings_
+                         .emplace(request.booking_id,
+                                  Booking{make_booking(load, *request.route, route_delay_epochs_)})
+                         .first->second;
+  booking.handle = forecast_.add_booking(booking.load);
 }
 
 Quote AdmissionReplay::evaluate_request(const Request& request) {
   if (!request.route) return {forecast_.evaluate_request(request.load, epoch_), request.load.tile};
-  const BookedLoad booking = make_booking(request.load, *request.route);
+  const BookedLoad booking = make_booking(request.load, *request.route, route_delay_epochs_);
   std::optional<Quote> quote;
   while (!quote) quote = forecast_.try_quote_itinerary(booking, epoch_, /*needs_maximums=*/false);
+  quote->verdict.bottleneck.epoch -= route_delay_epochs_;
   return *quote;
 }
 

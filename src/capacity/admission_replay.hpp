@@ -1,7 +1,7 @@
 // Submits the requests of generated users to a forecast, as their terminals and a leader would.
 #pragma once
 
-#include <deque>
+#include <map>
 
 #include "capacity/capacity_estimate.hpp"
 #include "deployment/nodes.hpp"
@@ -29,7 +29,7 @@ struct Request {
   bool has_refused_change = false;         ///< For lack of capacity, at any time.
   Bottleneck bottleneck;                   ///< Of the last refusal for that reason.
   std::shared_ptr<const Itinerary> route;  ///< With `book_route`, what each minimum books.
-  std::optional<BookingHandle> booking;    ///< Of the admitted minimum along `route`.
+  std::uint64_t booking_id = 0;            ///< Of the admitted minimum along `route`.
   TileId refusing_tile{};                  ///< Of `bottleneck`.
 
   bool lacks_capacity() const { return verdict.reason == AdmissionReason::no_capacity; }
@@ -44,9 +44,9 @@ class AdmissionReplay {
  public:
   AdmissionReplay(const Network& network, const Tunables& tunables, const ForecastHorizon& horizon);
 
-  /// Submits the arrivals and changes in order of time, and sets each verdict. The requests that
-  /// were refused before the first studied one are repeated before it.
-  void submit_requests(std::span<Request> requests);
+  /// Submits the arrivals and changes in order of time, and sets each verdict. The first
+  /// `submitted_count` requests are from an earlier call, and are only repeated.
+  void submit_requests(std::span<Request> requests, std::size_t submitted_count = 0);
 
   void add_load(const AdmissionLoad& load) { forecast_.add_load(load); }
 
@@ -60,6 +60,10 @@ class AdmissionReplay {
   /// Repeats refused requests, as terminals do, while that admits any.
   void repeat_requests(std::span<Request> requests);
 
+  /// Advances the forecast by the delay of a retry. The replay's retries have no counterpart in the
+  /// scenario's time, so all routes are postponed alike, and no part of one expires.
+  void advance_to_retry();
+
   /// Adds the admitted minimum of `request` to the forecast for `sign` 1, and removes it for -1.
   void update_forecast(Request& request, int sign);
 
@@ -68,11 +72,18 @@ class AdmissionReplay {
   /// As a leader does, tests `terms` in place of the admitted ones, which a refusal restores.
   void submit_terms(Request& request, ServiceTerms terms);
 
-  std::deque<BookedLoad> bookings_;  ///< The forecast points into them.
+  struct Booking {
+    BookedLoad load;  ///< The forecast points to it.
+    BookingHandle handle{};
+  };
+
+  std::map<std::uint64_t, Booking> bookings_;  ///< By `Request::booking_id`.
+  std::uint64_t last_booking_id_ = 0;
   CapacityForecast forecast_;
   /// The first leader starts its forecast before time 0. The start determines the sampled
   /// instants, and other instants can change the capacity by several percent.
   Epoch epoch_ = get_epoch(-startup_duration);
+  Epoch route_delay_epochs_ = 0;  ///< At least `epoch_`.
 };
 
 }  // namespace skylease::capacity

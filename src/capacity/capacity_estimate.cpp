@@ -142,18 +142,6 @@ void add_routes(const World& world, Epoch end_epoch, std::span<Request> requests
   }
 }
 
-/// The populations before `population` in the scenario are the existing customers. Moves their
-/// arrivals before its first one, so that it is not offered what they hold.
-void advance_existing_arrivals(const Population& population, std::vector<Request>& requests) {
-  const auto first_request = std::ranges::find_if(requests, &Request::is_studied);
-  const Time start = first_request->arrival;
-  const auto others = std::ranges::stable_partition(
-      first_request, requests.end(),
-      [&](const Request& request) { return to_index(request.user) < population.first_user; });
-  for (Request& request : std::ranges::subrange(first_request, others.begin()))
-    request.arrival = start;
-}
-
 /// Returns the tile groups of the position of `request`, or of points along its route.
 std::vector<std::uint32_t> list_tile_groups(const Request& request) {
   if (!request.route) return {get_tile_group(request.load.tile)};
@@ -352,11 +340,17 @@ void measure_booked_headroom(std::span<const Request* const> requests, Admission
   }
 }
 
-/// Replays `requests`, and evaluates the final state for the studied population. Adds
-/// its users that lack capacity to `refused_users`. Those already in it count as refused.
+/// Replays the requests of the users below `existing_user_count`, and then the others. Evaluates
+/// the final state for the studied population, and adds its users that lack capacity to
+/// `refused_users`. Those already in it count as refused.
 CapacityEstimate evaluate_requests(AdmissionReplay& replay, std::vector<Request> requests,
+                                   std::uint32_t existing_user_count,
                                    std::set<UserId>& refused_users) {
-  replay.submit_requests(requests);
+  const auto new_requests = std::ranges::stable_partition(requests, [&](const Request& request) {
+    return to_index(request.user) < existing_user_count;
+  });
+  replay.submit_requests({requests.begin(), new_requests.begin()});
+  replay.submit_requests(requests, new_requests.begin() - requests.begin());
   CapacityEstimate estimate;
   std::vector<AdmissionLoad> admitted_loads;
   std::vector<const Request*> booked_requests;
@@ -412,7 +406,8 @@ double CapacityStudy::compute_uncovered_share() const {
   return survey_populations(network_, world_, population).front().uncovered_share;
 }
 
-CapacityEstimate CapacityStudy::estimate_capacity(double ignored_time_share) const {
+CapacityEstimate CapacityStudy::estimate_capacity(ArrivalOrder order,
+                                                  double ignored_time_share) const {
   const ForecastHorizon horizon{horizon_, horizon_, ignored_time_share};
   std::vector<Request> requests = list_requests(world_, network_, population_index_, horizon);
   // A shorter horizon stands for a finite run, whose bookings end with it.
@@ -422,11 +417,14 @@ CapacityEstimate CapacityStudy::estimate_capacity(double ignored_time_share) con
                  : Lifetime::unbounded,
              requests);
   remove_distant_requests(network_, requests);
-  advance_existing_arrivals(world_.get_populations()[population_index_], requests);
+  const std::uint32_t existing_user_count =
+      order == ArrivalOrder::after_existing ? world_.get_populations()[population_index_].first_user
+                                            : 0;
   std::set<UserId> refused_users;
   const auto evaluate_until = [&](Time end) {
     AdmissionReplay replay(network_, scenario_.tunables, horizon);
-    return evaluate_requests(replay, truncate_requests(requests, end), refused_users);
+    return evaluate_requests(replay, truncate_requests(requests, end), existing_user_count,
+                             refused_users);
   };
   const auto first_request = std::ranges::find_if(requests, &Request::is_studied);
   std::vector<CapacityEstimate> peaks;

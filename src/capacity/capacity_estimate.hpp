@@ -32,6 +32,13 @@ struct CapacityEstimate {
   std::optional<TightestTile> tightest;
 };
 
+/// When the studied population submits its requests.
+enum class ArrivalOrder : std::uint8_t {
+  as_scheduled,
+  /// After the arrivals and service changes of the populations that precede it in the scenario.
+  after_existing
+};
+
 class CapacityStudy {
  public:
   /// Throws InputError if no population has `population_name`, or if it has no minimums.
@@ -40,10 +47,11 @@ class CapacityStudy {
 
   const Network& get_network() const { return network_; }
   const PopulationSpec& get_population() const { return scenario_.populations[population_index_]; }
+  std::size_t get_population_index() const { return population_index_; }
   /// Returns the share of the time in which a user of the population has no access node in view.
   double compute_uncovered_share() const;
   /// Counts the minimums of all populations nearby. See `ForecastHorizon::ignored_time_share`.
-  CapacityEstimate estimate_capacity(double ignored_time_share = 0) const;
+  CapacityEstimate estimate_capacity(ArrivalOrder order, double ignored_time_share = 0) const;
   /// Counts this population alone.
   bounds::MinimumBound compute_optimum() const;
 

@@ -9,6 +9,7 @@
 #include "cli/commands.hpp"
 #include "cli/seed_option.hpp"
 #include "history/enum_names.hpp"
+#include "scenario/default_arrivals.hpp"
 #include "scenario/survey.hpp"
 #include "scenario/utc_time.hpp"
 
@@ -57,16 +58,28 @@ Json describe_bottleneck(const Network& network, const Bottleneck& bottleneck) {
   return result;
 }
 
+capacity::ArrivalOrder select_arrival_order(const CapacityArguments& arguments,
+                                            std::size_t population_index) {
+  if (population_index == 0 || !has_default_arrival(arguments.scenario_path, population_index))
+    return capacity::ArrivalOrder::as_scheduled;
+  fmt::print(stderr,
+             "population \"{}\" has no arrival_s, so it arrives after the populations before it\n",
+             arguments.population_name);
+  return capacity::ArrivalOrder::after_existing;
+}
+
 Json study_capacity(const CapacityArguments& arguments) {
   Scenario scenario = load_scenario(arguments.scenario_path);
   print_input_notices(scenario);
   scenario.run.seed = arguments.seed.value_or(scenario.run.seed);
   const capacity::CapacityStudy study(scenario, arguments.population_name,
                                       from_seconds(3600 * arguments.horizon_h));
+  const capacity::ArrivalOrder order =
+      select_arrival_order(arguments, study.get_population_index());
   fmt::print(stderr, "forecasting {} h, and at least one orbit\n", arguments.horizon_h);
-  auto relaxed_estimate =
-      std::async(std::launch::async, [&] { return study.estimate_capacity(ignored_time_share); });
-  const capacity::CapacityEstimate estimate = study.estimate_capacity();
+  auto relaxed_estimate = std::async(
+      std::launch::async, [&] { return study.estimate_capacity(order, ignored_time_share); });
+  const capacity::CapacityEstimate estimate = study.estimate_capacity(order);
   Json refusals = Json::object();
   for (const auto& [reason, count] : estimate.refused_counts)
     refusals[history::get_name(reason)] = count;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <future>
 #include <map>
@@ -10,8 +11,7 @@
 #include <thread>
 
 #include "scenario/layout_change.hpp"
-#include "topology/avoidance.hpp"
-#include "topology/backhaul.hpp"
+#include "scenario/sky_sampler.hpp"
 
 namespace skylease {
 namespace {
@@ -19,9 +19,10 @@ namespace {
 constexpr Duration survey_duration = 2h;
 constexpr Duration pass_step = 10s;
 constexpr Duration visibility_step = 60s;
-constexpr std::uint32_t pass_user_count = 64;
+/// For the median pass and the mean number of access nodes.
+constexpr std::uint32_t averaged_user_count = 64;
 constexpr std::uint32_t max_generated_user_count = 100'000;
-/// Bounds the time of a survey.
+/// Of one population. Bounds the time of a survey.
 constexpr std::size_t max_fully_sampled_tile_count = 1000;
 constexpr std::size_t sampled_satellite_count = 500;
 
@@ -61,7 +62,7 @@ void add_pass_lengths(const Network& network, AccessNodeId satellite, std::span<
 
 std::optional<double> compute_median_pass_s(const Network& network, const World& world) {
   const std::vector<Vec3> points =
-      get_tile_centres(sample_positions(world, 0, world.get_user_count(), pass_user_count));
+      get_tile_centres(sample_positions(world, 0, world.get_user_count(), averaged_user_count));
   const std::size_t sample_count = std::min(network.satellites.size(), sampled_satellite_count);
   std::vector<Duration> lengths;
   for (std::size_t sample = 0; sample < sample_count; ++sample) {
@@ -75,14 +76,6 @@ std::optional<double> compute_median_pass_s(const Network& network, const World&
 }
 
 constexpr std::size_t instant_count = survey_duration / visibility_step;
-
-/// The satellites that cover one tile at one instant.
-struct SkySample {
-  std::ptrdiff_t satellite_count = 0;
-  /// Only with bent pipes: the gateway that they reach, if they reach no other.
-  std::optional<GatewayId> only_gateway;
-  std::optional<ZoneId> only_zone;  ///< The same for zones.
-};
 
 /// A tile is sampled at the instants `phase`, `phase + stride` and so on.
 struct TileSamples {
@@ -105,13 +98,21 @@ std::vector<const GroundCell*> list_nearby_cells(const Network& network, TileId 
   return cells;
 }
 
-UserCounts count_users(const Network& network, const World& world, const Population& population) {
+std::vector<Vec3> list_surveyed_positions(const World& world, const Population& population,
+                                          std::span<const Vec3> averaged_positions) {
   const PopulationSpec& spec = population.spec;
+  std::vector<Vec3> positions =
+      sample_positions(world, population.first_user, spec.count,
+                       spec.listed_users.empty() ? max_generated_user_count : spec.count);
+  if (positions.size() < spec.count)
+    std::ranges::copy(averaged_positions, std::back_inserter(positions));
+  return positions;
+}
+
+UserCounts count_users(const Network& network, std::span<const Vec3> positions) {
   std::map<TileId, std::vector<const GroundCell*>> nearby_cells;
   UserCounts counts;
-  for (const Vec3& position :
-       sample_positions(world, population.first_user, spec.count,
-                        spec.listed_users.empty() ? max_generated_user_count : spec.count)) {
+  for (const Vec3& position : positions) {
     const auto [entry, is_new] = nearby_cells.try_emplace(get_tile(position));
     auto& [tile, cells] = *entry;
     if (is_new) cells = list_nearby_cells(network, tile);
@@ -123,7 +124,10 @@ UserCounts count_users(const Network& network, const World& world, const Populat
 }
 
 /// With many tiles, those of one tile group take turns, so that each group has every instant.
-void assign_instants(SampleTable& table) {
+/// `averaged_positions` always have every instant.
+SampleTable make_sample_table(const UserCounts& counts, std::span<const Vec3> averaged_positions) {
+  SampleTable table;
+  for (const auto& [key, user_count] : counts) table.try_emplace(key.first);
   std::map<std::uint32_t, std::vector<TileSamples*>> groups;
   for (auto& [tile, samples] : table) groups[get_tile_group(tile)].push_back(&samples);
   const std::size_t max_stride = table.size() / max_fully_sampled_tile_count + 1;
@@ -135,56 +139,58 @@ void assign_instants(SampleTable& table) {
                        std::vector<SkySample>((instant_count - phase + stride - 1) / stride)};
     }
   }
+  for (const Vec3& position : averaged_positions)
+    table[get_tile(position)] = {.samples = std::vector<SkySample>(instant_count)};
+  return table;
 }
 
-void set_only_gateway(const Network& network, std::span<const GatewayId> gateways,
-                      SkySample& sample) {
-  if (gateways.empty()) return;
-  const auto get_zone = [&](GatewayId gateway) { return network.gateways[to_index(gateway)].zone; };
-  if (std::ranges::count(gateways, gateways.front()) == std::ssize(gateways)) {
-    sample.only_gateway = gateways.front();
-  } else if (const ZoneId zone = get_zone(gateways.front());
-             std::ranges::count(gateways, zone, get_zone) == std::ssize(gateways)) {
-    sample.only_zone = zone;
-  }
-}
+/// The samples of one population do not depend on the other populations.
+struct PopulationSamples {
+  std::vector<Vec3> averaged_positions;
+  UserCounts user_counts;
+  SampleTable table;
+};
 
-void sample_instant(const Network& network, std::size_t instant, SampleTable& table) {
-  const Epoch epoch = get_epoch(std::int64_t(instant) * visibility_step);
-  const IntervalFrames frames(network, epoch);
-  const bool needs_gateways = has_bent_pipes(network);
-  std::map<AccessNodeId, std::vector<GatewayId>> gateways_by_satellite;
-  for (auto& [tile, entry] : table) {
-    if (instant % entry.stride != entry.phase) continue;
-    SkySample& sample = entry.samples[instant / entry.stride];
-    const Vec3 centre = get_tile_centre(tile);
-    const Penalties penalties = frames.compute_penalties(centre);
-    std::vector<GatewayId> gateways;
-    for (const SatelliteMotion& motion : frames.get_motions()) {
-      if (!is_above_mask(*motion.start, centre) || penalties.is_avoided(motion.satellite)) continue;
-      ++sample.satellite_count;
-      if (!needs_gateways) continue;
-      const auto [reachable, is_new] = gateways_by_satellite.try_emplace(motion.satellite);
-      if (is_new) reachable->second = list_reachable_gateways(network, motion.satellite, epoch);
-      std::ranges::copy(reachable->second, std::back_inserter(gateways));
+/// The number of satellites that cover each of some tiles, at each instant.
+using SatelliteCounts = std::map<TileId, std::array<std::ptrdiff_t, instant_count>>;
+
+void sample_instant(const Network& network, std::size_t instant,
+                    std::span<PopulationSamples> populations, SatelliteCounts& satellite_counts) {
+  SkySampler sampler(network, get_epoch(std::int64_t(instant) * visibility_step));
+  for (auto& [tile, counts] : satellite_counts) counts[instant] = sampler.count_satellites(tile);
+  for (PopulationSamples& population : populations) {
+    for (auto& [tile, entry] : population.table) {
+      if (instant % entry.stride == entry.phase)
+        entry.samples[instant / entry.stride] = sampler.sample_tile(tile);
     }
-    set_only_gateway(network, gateways, sample);
   }
 }
 
-/// Fills `table` for the tiles that it has.
-void sample_tiles(const Network& network, SampleTable& table) {
-  assign_instants(table);
+/// Fills the tables of `populations`, and `satellite_counts` for the tiles that it has.
+void sample_tiles(const Network& network, std::span<PopulationSamples> populations,
+                  SatelliteCounts& satellite_counts) {
   std::atomic<std::size_t> next_instant = 0;
   const auto sample_remaining = [&] {
     for (std::size_t instant = next_instant++; instant < instant_count; instant = next_instant++)
-      sample_instant(network, instant, table);
+      sample_instant(network, instant, populations, satellite_counts);
   };
   std::vector<std::future<void>> workers;
   for (unsigned index = 1; index < std::thread::hardware_concurrency(); ++index)
     workers.push_back(std::async(std::launch::async, sample_remaining));
   sample_remaining();
   for (std::future<void>& worker : workers) worker.get();
+}
+
+double compute_mean_node_count(const Network& network, std::span<const Vec3> positions,
+                               const SatelliteCounts& satellite_counts) {
+  double sum = 0;
+  for (const Vec3& position : positions) {
+    const std::ptrdiff_t cell_count = std::ranges::count_if(
+        network.cells, [&](const GroundCell& cell) { return cell.covers_point(position); });
+    for (const std::ptrdiff_t satellite_count : satellite_counts.at(get_tile(position)))
+      sum += cell_count + satellite_count;
+  }
+  return sum / (positions.size() * instant_count);
 }
 
 PopulationCoverage summarize_coverage(const UserCounts& counts, const SampleTable& table) {
@@ -197,7 +203,6 @@ PopulationCoverage summarize_coverage(const UserCounts& counts, const SampleTabl
     for (const SkySample& sample : samples) {
       const std::ptrdiff_t node_count = cell_count + sample.satellite_count;
       total_weight += weight;
-      coverage.mean_access_node_count += weight * node_count;
       if (node_count == 0) coverage.uncovered_share += weight;
       if (node_count == 1) coverage.single_node_share += weight;
       if (cell_count > 0) continue;  // A cell reaches every gateway.
@@ -205,7 +210,6 @@ PopulationCoverage summarize_coverage(const UserCounts& counts, const SampleTabl
       if (sample.only_zone) coverage.single_zone_shares[*sample.only_zone] += weight;
     }
   }
-  coverage.mean_access_node_count /= total_weight;
   coverage.uncovered_share /= total_weight;
   coverage.single_node_share /= total_weight;
   for (auto& [gateway, share] : coverage.single_gateway_shares) share /= total_weight;
@@ -258,17 +262,26 @@ void add_zone_failures(const Network& network, std::vector<std::string>& failure
 
 std::vector<PopulationCoverage> survey_populations(const Network& network, const World& world,
                                                    std::span<const Population> populations) {
-  std::vector<UserCounts> user_counts;
-  SampleTable table;
+  std::vector<PopulationSamples> all_samples;
+  SatelliteCounts satellite_counts;
   for (const Population& population : populations) {
-    user_counts.push_back(count_users(network, world, population));
-    for (const auto& [key, user_count] : user_counts.back()) table.try_emplace(key.first);
+    PopulationSamples& samples = all_samples.emplace_back();
+    samples.averaged_positions =
+        sample_positions(world, population.first_user, population.spec.count, averaged_user_count);
+    samples.user_counts = count_users(
+        network, list_surveyed_positions(world, population, samples.averaged_positions));
+    samples.table = make_sample_table(samples.user_counts, samples.averaged_positions);
+    for (const Vec3& position : samples.averaged_positions)
+      satellite_counts.try_emplace(get_tile(position));
   }
-  sample_tiles(network, table);
+  sample_tiles(network, all_samples, satellite_counts);
   std::vector<PopulationCoverage> coverages;
-  coverages.reserve(user_counts.size());
-  for (const UserCounts& counts : user_counts)
-    coverages.push_back(summarize_coverage(counts, table));
+  coverages.reserve(all_samples.size());
+  for (const PopulationSamples& samples : all_samples) {
+    coverages.push_back(summarize_coverage(samples.user_counts, samples.table));
+    coverages.back().mean_access_node_count =
+        compute_mean_node_count(network, samples.averaged_positions, satellite_counts);
+  }
   return coverages;
 }
 

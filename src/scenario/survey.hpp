@@ -14,9 +14,9 @@ namespace skylease {
 
 /// Averages over the users, at their start positions, and over the sampled times.
 struct PopulationCoverage {
-  double mean_access_node_count = 0;
-  double uncovered_share = 0;    ///< With no access node.
-  double single_node_share = 0;  ///< With exactly one.
+  double mean_access_node_count = 0;  ///< Of a sample of 64 users.
+  double uncovered_share = 0;         ///< With no access node.
+  double single_node_share = 0;       ///< With exactly one.
   /// With bent pipes, the shares in which all nodes in view reach only this gateway, or only
   /// several gateways of this zone.
   std::map<GatewayId, double> single_gateway_shares;

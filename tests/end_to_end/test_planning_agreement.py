@@ -1,9 +1,12 @@
 """`capacity` and `validate` agree with what the cluster does."""
 
+import json
+import subprocess
+
 import pytest
 
 from process_cluster import export_table
-from test_planning_answers import format_population, query_scenario  # noqa: F401
+from test_planning_answers import format_change, format_population, query_scenario  # noqa: F401
 
 RING = "shells = [{ satellites = 48, planes = 1, inclination_deg = 0.1 }]\n"
 TOWN_AREA = "lat_deg = 0, lon_deg = 10, radius_km = 20"
@@ -65,6 +68,55 @@ altitude_km = 2000
         f"`capacity` admits {planned['admitted']}, `simulate` {admitted_count}")
 
 
+def test_capacity_excludes_minimums_that_existing_customers_raise(query_scenario):  # noqa: F811
+    def estimate_capacity(initial_kbps):
+        text = (RING + format_gateways()
+                + format_population("town", 230, f"min_rate_kbps = {initial_kbps}\n"
+                                                 "arrival_s = [0, 5]", TOWN_AREA)
+                + format_change("town", 6, 2000)
+                + format_population("new", 230, "min_rate_kbps = 2000", TOWN_AREA))
+        return query_scenario("capacity", text, "--population", "new")["capacity"]
+
+    # 3% of the 255 minimums that the area holds.
+    assert estimate_capacity(64) == pytest.approx(estimate_capacity(2000), abs=7)
+
+
+@pytest.mark.parametrize("arrival_s", ["[0, 5]", "0"])
+def test_capacity_uses_an_explicit_arrival(query_scenario, arrival_s):  # noqa: F811
+    def count_admissions(*populations):
+        return query_scenario("capacity", RING + format_gateways() + "".join(populations),
+                              "--population", "town", "--horizon-h", 0)["admitted"]
+
+    visitors = format_population("visitors", 1000, "min_rate_kbps = 2000\narrival_s = [20, 22]",
+                                 TOWN_AREA)
+    town = format_population("town", 200, f"min_rate_kbps = 2000\narrival_s = {arrival_s}",
+                             TOWN_AREA)
+    assert count_admissions(visitors, town) == count_admissions(town, visitors) == 200
+
+
+@pytest.mark.parametrize("town_count", [200, 340])
+@pytest.mark.parametrize("duration_s, keys", [(15, "arrival_s = 10"), (34, "arrival_s = 10"),
+                                              (15, ""), (1000, "departure_s = 5")])
+def test_capacity_is_independent_of_the_end_of_booked_routes(
+        program, tmp_path, town_count, duration_s, keys):
+    def estimate_capacity(duration_s, keys):
+        path = tmp_path / "scenario.toml"
+        path.write_text(
+            f"run.duration_s = {duration_s}\n" + RING + format_gateways()
+            + format_population("town", town_count, "min_rate_kbps = 2000\narrival_s = [0, 5]",
+                                TOWN_AREA)
+            + format_population("new", 200, 'min_rate_kbps = 2000\nkind = "ship"\n'
+                                f"book_route = true\nvehicles = 10\n{keys}", TOWN_AREA))
+        result = subprocess.run(
+            [program, "capacity", path, "--population", "new", "--horizon-h", "0", "--json"],
+            capture_output=True, check=True, timeout=20)
+        return json.loads(result.stdout)["capacity"]
+
+    # 3% of the 370 minimums that the area holds.
+    assert estimate_capacity(duration_s, keys) == pytest.approx(
+        estimate_capacity(300, "arrival_s = 10"), abs=11)
+
+
 def test_validate_reports_a_gateway_shortage(query_scenario):  # noqa: F811
     text = (RING + format_gateways(keys="capacity_gbps = 0.1")
             + format_population("users", 99, "min_rate_kbps = 2000", TOWN_AREA))
@@ -99,3 +151,17 @@ def test_validate_reports_uncovered_customers(query_scenario, tmp_path):  # noqa
     assert capacity["uncovered_share"] == pytest.approx(0.005)
     result = query_scenario("validate", text)
     assert result["populations"]["users"]["uncovered_share"] == pytest.approx(0.005)
+
+
+def test_coverage_is_independent_of_other_populations(query_scenario):  # noqa: F811
+    text = "shells = [{ satellites = 200, planes = 20, phasing = 1 }]\n" + format_gateways()
+    for index in range(8):
+        text += format_population(f"site{index}", 1, "min_rate_kbps = 256",
+                                  f"lat_deg = {10 + 4 * index}, lon_deg = 10, radius_km = 1")
+    expected = query_scenario("validate", text)
+    assert expected["populations"]["site3"]["uncovered_share"] > 0
+    result = query_scenario("validate", text + format_population(
+        "large", 100_000, area="lat_deg = 25, lon_deg = 10, radius_km = 5000"))
+    for name, population in expected["populations"].items():
+        assert result["populations"][name] == population
+    assert set(expected["unsurvivable_failures"]) <= set(result["unsurvivable_failures"])

@@ -28,17 +28,22 @@ min_rate_share = 1
 }
 
 TEST(GatewayCapacity, MinimumsMustFitWithoutAnyOneZone) {
-  EXPECT_THAT(find_shortages("min_rate_kbps = 3500"), ElementsAre());
-  // Exactly 90% of 4 Gbit/s, but whole units carry more.
-  EXPECT_THAT(find_shortages("min_rate_kbps = 3600"),
-              ElementsAre(HasSubstr("without zone:a, the gateways have 3.6 Gbit/s for 3.6")));
+  // In whole units, 3,532 kbit/s is the lowest rate that exceeds 90% of 4 Gbit/s.
+  EXPECT_THAT(find_shortages("min_rate_kbps = 3531"), ElementsAre());
+  EXPECT_THAT(find_shortages("min_rate_kbps = 3532"),
+              ElementsAre(HasSubstr("without zone:a, the gateways have 3.6 Gbit/s for 3.60043 ")));
   EXPECT_THAT(find_shortages("min_rate_kbps = 25000"),
               ElementsAre(HasSubstr("even without a failure, the gateways have 21.6 Gbit/s")));
 }
 
-TEST(GatewayCapacity, DedicatedCopiesCount) {
-  EXPECT_THAT(find_shortages("min_rate_kbps = 3000\nprotection = 'dedicated'"),
-              ElementsAre(HasSubstr("for 6.09")));
+TEST(GatewayCapacity, DedicatedCopiesCountOnlyWithoutAFailure) {
+  const std::string dedicated = "protection = 'dedicated'\n";
+  EXPECT_THAT(find_shortages(dedicated + "min_rate_kbps = 3531"), ElementsAre());
+  EXPECT_THAT(find_shortages(dedicated + "min_rate_kbps = 3532"),
+              ElementsAre(HasSubstr("without zone:a, the gateways have 3.6 Gbit/s for 3.60043 ")));
+  EXPECT_THAT(
+      find_shortages(dedicated + "min_rate_kbps = 11000"),
+      ElementsAre(HasSubstr("even without a failure, the gateways have 21.6 Gbit/s for 22.1053 ")));
 }
 
 }  // namespace
