@@ -24,10 +24,13 @@ Above it, the node advances by a fraction of 67 ms that follows from its identif
 Hosts need no new field. They already follow each node's arrival times, and each map states its lead, from which they [date their claims](bugs/claim-after-an-early-map.md).
 A moved node skips an epoch after the same delay as any other, because hosts detect a pause of 200 ms by that.
 
-Two smaller changes belong to it:
+Smaller changes belong to it:
 
 - All nodes reviewed their gateways in the same epoch, every 5 s. A review triples the probes, and the first probe of a distant gateway computes the relay paths for the injected delay. Lags of hosts above 13 ms clustered at that period. Each node now has its own epoch.
 - During a shortage, every node polled its socket twice per epoch. One without urgent messages now sleeps until its next maps. Polls fell from 125,000 to 41,000 in a pair of runs, but all wake-ups by only 2%, because most nodes there have many users.
+- The launcher queried all hosts at once for each progress line, and each then visited all of its terminals: 80 ms of CPU time in one step with 2 million users. It now queries them in turn. Its gain was not measured.
+- A gateway whose wake-ups are 0.8 ms late on average handles datagrams every 10 ms instead of every 5. That adds 2.5 ms to the mean delay of a hop. The simulator does not model it.
+  With 100,000 users under 1,200 satellites, alternating within one run, batches of 10 ms saved 29% of the gateways' CPU time, and of 15 ms 40%. The latter would exceed `max_round_trip` on a slow relay.
 
 ## Measurements
 
@@ -37,7 +40,7 @@ The speed of two cores differed by up to 50%, so only large differences count.
 | Before; after | Access nodes: cores; waiting | Generator lag p99; p99.9, ms |
 |---|---|---|
 | No spread; a limit of 3 ms plus 1 µs per link | 0.52; 8.0, then 0.49; 3.6 | 46; 87, then 23; 52 |
-| That limit; half of it, on slower cores | 0.42; 3.6, then 0.43; 2.6 | 6.5; 11.3, then 5.5; 10.9 |
+| That limit; half of it and fewer polls, on slower cores | 0.42; 3.6, then 0.43; 2.6 | 6.5; 11.3, then 5.5; 10.9 |
 
 With the higher limit, nearly all long lags still began 60 or 70 ms into an epoch.
 
@@ -69,6 +72,9 @@ A script changed the hints every 1.3 s within one run, so that all variants had 
 | Also access nodes: 2 ms | 0.82; 0.94 | 3.0; 2.3 | 2.0; 1.9 | 9.6; 9.6 | No. These intervals also had the gateway reviews |
 | Also hosts: a niceness of -5 | 0.57; 0.64 | 2.7; 2.2 | 1.9; 1.9 | 4.2; 4.4 | No. It needs a privilege, and by itself made access nodes wait 10 to 40% longer |
 
+Slices of 20 ms for the background threads of replicas, and of 6 ms for their main threads, changed the others' waits by 10% at most. The latter made controllers wait a third longer. Neither was kept.
+`SCHED_BATCH` for access nodes had only one pair of runs, whose cores differed too much to tell.
+
 ## The cost of one node
 
 A node with few links takes about 150 to 250 µs per epoch for 3 datagrams sent and 2.4 received. In two epochs it touches about 170 pages of code, 22 of its heap and 30 others.
@@ -77,5 +83,14 @@ A node with few links takes about 150 to 250 µs per epoch for 3 datagrams sent 
 |---|---|
 | After each wake-up, prefetch up to 96 resident pages of heap, stack and data | 1 to 2% less CPU time, with few or many links. Not kept |
 | Also read one byte of each, before the maps only | 5 to 7% less with few links. Not kept: it needs a list of resident pages that `malloc_trim` invalidates |
+| Link-time optimization of `skylease-node`, against `develop` | 2% less for access nodes and 4% for gateways. Odd and even nodes had different programs, swapped in a second run. Not kept: it compiles 107 sources a second time |
 
 So misses of the node's own data are not most of the cost. The rest is probably cold code and the kernel's state of each process.
+
+## What stands in the way
+
+**The mean CPU time of access nodes is almost unchanged**, and misses the limit of 2 cores. With 100,000 users they take 1.6 cores of the 3.5 that 2 million need, so about half is the cost of 13,000 wake-ups per second.
+In a profile with 250,000 users, sending takes about a sixth, placement a tenth, and the relay paths of the injected delay 2%. No function has over 5%.
+Each node must send every host a map and a gateway a probe in each epoch, because their absence is how failures and cuts are detected. Fewer wake-ups need several nodes in one process, or slower detection.
+
+An access node does not yet defer shares in favour of minimums. Both are in one map, and that work is small beside the fixed cost.
