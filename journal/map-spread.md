@@ -54,7 +54,7 @@ Each row forces every node without a contended beam to move, in the fault search
 | 75 ms, less for a node far from its gateway | 0 of 80, and 0 of 600 `small` | |
 | 100 ms | 4 of 40 | Not traced |
 | 100 ms, but 57 ms while terminals query the node's rooms (0eea1287) | 4 of 60 | Claims shortly before a loss missed the map |
-| **67 ms** | 1 of the same 60 | Not traced |
+| **67 ms** | 1 of the same 60 | Rain began 12 ms before a map that withdrew the units which the minimum then claimed |
 
 So a moved node costs some safety beside a full beam, and the last quarter of an epoch stays unused by access nodes.
 
@@ -89,7 +89,7 @@ So misses of the node's own data are not most of the cost. The rest is probably 
 
 ## What stands in the way
 
-**The mean CPU time of access nodes is almost unchanged**, and misses the limit of 2 cores. With 100,000 users they take 1.6 cores of the 3.5 that 2 million need, so about half is the cost of 13,000 wake-ups per second.
+**The mean CPU time of access nodes is almost unchanged**, and misses the limit of 2 cores. On a busy machine they take 1.6 cores with 100,000 users and 5.2 with 2 million, so a third is the cost of 13,000 wake-ups per second.
 In a profile with 250,000 users, sending takes about a sixth, placement a tenth, and the relay paths of the injected delay 2%. No function has over 5%.
 Each node must send every host a map and a gateway a probe in each epoch, because their absence is how failures and cuts are detected. Fewer wake-ups need several nodes in one process, or slower detection.
 
