@@ -55,6 +55,7 @@ Each row forces every node without a contended beam to move, in the fault search
 | 100 ms | 4 of 40 | Not traced |
 | 100 ms, but 57 ms while terminals query the node's rooms (0eea1287) | 4 of 60 | Claims shortly before a loss missed the map |
 | **67 ms** | 1 of the same 60 | Rain began 12 ms before a map that withdrew the units which the minimum then claimed |
+| 67 ms; 60 new scenarios of `single` and `several` | 2, of which one also fails without a spread | A terminal released a floor for a lower modulation on a node whose map had left |
 
 So a moved node costs some safety beside a full beam, and the last quarter of an epoch stays unused by access nodes.
 
