@@ -47,6 +47,7 @@ void DownlinkQueue::flush_messages(const Backlog& backlog, const MessageSender& 
       downlink.set_terminal_host(to_index(pending.key.second));
       downlink.set_backlog_ms(backlog.total / 1ms);
       downlink.set_request_backlog_ms(backlog.requests / 1ms);
+      downlink.set_stall_percent(backlog.stall_percent);
       send_message(pending.key.first, message, is_deferrable);
       downlink.Clear();
       byte_count = 0;

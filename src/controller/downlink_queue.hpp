@@ -12,6 +12,7 @@ namespace skylease::controller {
 struct Backlog {
   Duration total{};
   Duration requests{};
+  std::uint32_t stall_percent = 0;  ///< See `StallMeter`.
 };
 
 class DownlinkQueue {

@@ -144,6 +144,8 @@ void Leadership::handle_timer() {
   if (started > next_timer_ + leader_stall_threshold) sessions_.handle_stall();
   const Epoch epoch = get_epoch(clock_.get_time() - planning_offset);
   const bool periodic = epoch > epoch_;
+  stalls_.add_timer_delay(started - next_timer_);
+  if (periodic) stalls_.end_period(started);
   planner_.collect_views();
   if (periodic) begin_epoch(epoch);
   sessions_.open_new_sessions();
@@ -249,7 +251,8 @@ void Leadership::flush_downlinks() {
   // A positive value tells the host that the leader keeps its requests.
   const Duration min_request_time = environment_.replica.is_ready() ? 1ms : 0ms;
   const Backlog backlog{request_time + time_per_review * planner_.get_queued_review_count(),
-                        postpones_repeats ? request_time : min_request_time};
+                        postpones_repeats ? request_time : min_request_time,
+                        stalls_.get_stall_percent()};
   const Time now = environment_.get_time();
   if (postpones_repeats && now < last_downlink_time_ + burst_downlink_interval) return;
   last_downlink_time_ = now;

@@ -9,6 +9,7 @@
 #include "controller/registry_service.hpp"
 #include "controller/session_table.hpp"
 #include "controller/split_sweeper.hpp"
+#include "controller/stall_meter.hpp"
 #include "controller/terminal_copy_table.hpp"
 #include "controller/transfer_service.hpp"
 #include "controller/uplink_intake.hpp"
@@ -116,6 +117,7 @@ class Leadership {
   bool users_loaded_ = false;
   scheduler::PassNumber pass_ = 0;
   Time next_timer_;
+  StallMeter stalls_{start_time_};
   Time last_idle_time_ = start_time_;
   Time last_downlink_time_ = start_time_;
   bool has_settled_ = false;

@@ -45,9 +45,9 @@ struct LoadLimits {
   RateLimit partial_batches{96, 40ms};
   RateLimit uplink_probes{32, 10ms};
   /// The undecided first requests per region, before lateness has been measured.
-  int initial_request_window = 8192;
-  /// A host with fewer admitted users causes too little load to refuse newcomers for lateness.
-  int min_throttled_user_count = 2000;
+  int initial_request_window = 256;
+  /// This many users of a host cause too little load to be throttled.
+  int min_throttled_user_count = 300;
 
   // ---- Access node ----
 

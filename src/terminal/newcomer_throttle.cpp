@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/answers.hpp"
+
 namespace skylease::terminal {
 namespace {
 
@@ -16,16 +18,18 @@ static_assert(max_queue_wait + epoch_duration - max_counted_queue_wait + overdue
                   2 * max_request_period + min_receipt_timeout + downlink_timeout + max_round_trip +
                   max_reorder_delay <
               answer_deadline);
-/// A request that has no signal, or loses it, frees its slot after these times.
+/// A request that has no signal, or loses it, frees its slot after these times without a
+/// transmission.
 constexpr Duration max_unsent_age = 3 * epoch_duration;
-constexpr Duration max_undecided_age = 10s;
+constexpr Duration max_transmission_gap = max_overload_retry_delay + max_receipt_timeout;
 /// A decision takes this many epochs, so the requests of a window are spread over them.
 constexpr std::size_t epochs_per_window = 3;
 /// A minimum's decision takes about this many times longer. It counts as a best-effort request
 /// for the first part of that time, so that a burst of minimums opens the window as fast.
 constexpr std::size_t minimum_duration_factor = 4;
-/// The lowest size of the windows of a host below `min_throttled_user_count`.
-constexpr std::size_t small_host_window_size = 96;
+/// A class is stalled while this many of its requests are undecided for this long.
+constexpr std::ptrdiff_t min_stalled_count = 16;
+constexpr Duration min_stalled_age = 2500ms;
 constexpr double min_logged_overload = 0.4;
 constexpr Duration log_interval = 2s;
 
@@ -34,16 +38,16 @@ constexpr Duration log_interval = 2s;
 NewcomerThrottle::RegionState& NewcomerThrottle::get_region(RegionId region) {
   auto entry = regions_.find(region);
   if (entry == regions_.end()) {
-    const RequestWindow window(std::max(limits_.initial_request_window / 32, 1));
+    const RequestWindow window(limits_.initial_request_window);
     entry = regions_.emplace(region, RegionState{window}).first;
   }
   return entry->second;
 }
 
 bool NewcomerThrottle::has_room(const RegionState& region, RequestClass request_class) const {
-  const bool is_small_host = host_meter_.get_link_count() < limits_.min_throttled_user_count / 2.0;
-  const std::size_t size =
-      std::max(region.window.get_size(), is_small_host ? small_host_window_size : 0);
+  if (std::ssize(unthrottled_users_) < limits_.min_throttled_user_count) return true;
+  if (region.is_stalled[request_class]) return false;
+  const std::size_t size = region.window.get_size();
   if (region.epoch_permit_count * epochs_per_window >= size) return false;
   // Minimums can wait for the registry for any time, so each class has its own slots.
   return region.undecided[request_class].size() <
@@ -56,7 +60,8 @@ bool NewcomerThrottle::try_permit_request(Terminal& terminal) {
   RegionState& region = get_region(admissions_.queue_request(terminal));
   const RequestClass request_class =
       terminal.admission.terms.min_rate_bps > 0 ? minimum : best_effort;
-  if (region.queues[minimum].empty() && region.queues[request_class].empty() &&
+  const bool yields_to_minimums = !region.queues[minimum].empty() && !region.is_stalled[minimum];
+  if (!yields_to_minimums && region.queues[request_class].empty() &&
       has_room(region, request_class)) {
     permit_request(terminal, region, request_class);
     return true;
@@ -70,6 +75,8 @@ void NewcomerThrottle::permit_request(Terminal& terminal, RegionState& region,
   admissions_.permit_request(terminal);
   region.undecided[request_class].push_back({terminal.user, clock_.get_time()});
   ++region.epoch_permit_count;
+  if (std::ssize(unthrottled_users_) < limits_.min_throttled_user_count)
+    unthrottled_users_.insert(terminal.user);
 }
 
 void NewcomerThrottle::process_queue(RegionState& region, RequestClass request_class,
@@ -99,10 +106,31 @@ void NewcomerThrottle::process_queue(RegionState& region, RequestClass request_c
 std::size_t NewcomerThrottle::remove_decided_requests(std::vector<Entry>& entries) {
   return std::erase_if(entries, [&](const Entry& entry) {
     const AdmissionState& admission = terminals_.get_terminal(entry.user).admission;
-    const Duration age = clock_.get_time() - entry.time;
-    if (admission.queue_stage == QueueStage::permitted) return age > max_unsent_age;
-    return admission.phase != Phase::requesting || !admission.is_bound || age > max_undecided_age;
+    if (admission.queue_stage == QueueStage::permitted)
+      return clock_.get_time() > entry.time + max_unsent_age;
+    return admission.phase != Phase::requesting || !admission.is_bound ||
+           clock_.get_time() > admission.last_transmission + max_transmission_gap;
   });
+}
+
+void NewcomerThrottle::update_window(RegionState& region, double overload) {
+  const auto has_reached_decision_age = [&](const Entry& entry) {
+    return get_epoch(get_next_uplink_instant(entry.time)) + Epoch{epochs_per_window} ==
+           get_epoch(next_update_time_);
+  };
+  remove_decided_requests(region.undecided[minimum]);
+  const std::size_t decided_count =
+      remove_decided_requests(region.undecided[best_effort]) +
+      std::ranges::count_if(region.undecided[minimum], has_reached_decision_age);
+  bool is_limiting = false;
+  for (const RequestClass request_class : {minimum, best_effort}) {
+    const std::vector<Entry>& entries = region.undecided[request_class];
+    region.is_stalled[request_class] =
+        std::ssize(entries) >= min_stalled_count &&
+        clock_.get_time() >= entries[min_stalled_count - 1].time + min_stalled_age;
+    is_limiting |= !region.queues[request_class].empty() && !region.is_stalled[request_class];
+  }
+  region.window.update_size(overload, decided_count, is_limiting);
 }
 
 NewcomerThrottle::Decisions NewcomerThrottle::handle_timer() {
@@ -110,18 +138,15 @@ NewcomerThrottle::Decisions NewcomerThrottle::handle_timer() {
   if (clock_.get_time() < next_update_time_) return decisions;
   next_update_time_ = get_next_uplink_instant(clock_.get_time());
   const double host_overload = host_meter_.take_sample(reviews_.get_delay(clock_.get_time()));
+  if (std::ranges::any_of(regions_ | std::views::values, &RegionState::has_waiting_requests)) {
+    erase_if(unthrottled_users_, [&](UserId user) {
+      const Terminal& terminal = terminals_.get_terminal(user);
+      return !terminal.is_active() || terminal.admission.phase == Phase::refused;
+    });
+  }
   for (auto& [id, region] : regions_) {
     const double region_overload = region.meter.take_sample(admissions_.get_leader_backlog(id));
-    remove_decided_requests(region.undecided[minimum]);
-    const auto has_reached_decision_age = [&](const Entry& entry) {
-      return get_epoch(get_next_uplink_instant(entry.time)) + Epoch{epochs_per_window} ==
-             get_epoch(next_update_time_);
-    };
-    region.window.update_size(
-        std::max(host_overload, region_overload),
-        remove_decided_requests(region.undecided[best_effort]) +
-            std::ranges::count_if(region.undecided[minimum], has_reached_decision_age),
-        /*is_limiting=*/!std::ranges::all_of(region.queues, &std::deque<Entry>::empty));
+    update_window(region, std::max(host_overload, region_overload));
     region.epoch_permit_count = 0;
     process_queue(region, minimum, decisions);
     process_queue(region, best_effort, decisions);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <map>
 #include <vector>
@@ -38,6 +39,9 @@ class NewcomerThrottle {
   void add_receipt_delay(RegionId region, Duration delay) {
     get_region(region).meter.add_receipt_delay(delay);
   }
+  void set_leader_stall(RegionId region, std::uint32_t stall_percent) {
+    get_region(region).meter.set_leader_stall(stall_percent);
+  }
   /// Once per epoch, updates the windows and ends the waits that it can.
   Decisions handle_timer();
   Metrics get_metrics() const;
@@ -52,10 +56,16 @@ class NewcomerThrottle {
   };
 
   struct RegionState {
+    bool has_waiting_requests() const {
+      return !queues[minimum].empty() || !queues[best_effort].empty();
+    }
+
     RequestWindow window;
     RegionOverloadMeter meter;
     std::array<std::deque<Entry>, class_count> queues;
     std::array<std::vector<Entry>, class_count> undecided;
+    /// The class has requests that take far longer than usual, so further ones would only queue.
+    std::array<bool, class_count> is_stalled{};
     std::size_t epoch_permit_count = 0;
     Time next_log_time = initial_time;
   };
@@ -66,6 +76,7 @@ class NewcomerThrottle {
   void process_queue(RegionState& region, RequestClass request_class, Decisions& decisions);
   /// Returns how many entries it has removed.
   std::size_t remove_decided_requests(std::vector<Entry>& entries);
+  void update_window(RegionState& region, double overload);
   void log_state(RegionId id, RegionState& region) const;
 
   const HostClock& clock_;
@@ -75,6 +86,9 @@ class NewcomerThrottle {
   AdmissionClient& admissions_;
   HostOverloadMeter host_meter_;
   std::map<RegionId, RegionState> regions_;
+  /// Up to `min_throttled_user_count` users that are admitted or permitted. While there are fewer,
+  /// no window applies.
+  boost::unordered_flat_set<UserId> unthrottled_users_;
   Time next_update_time_ = initial_time;
   std::uint64_t refusal_count_ = 0;
 };

@@ -25,10 +25,10 @@ constexpr DelayRange stall_durations{0ms, 30ms};
 constexpr DelayRange review_delays{20ms, 120ms};
 /// Beyond the round trip. A receipt can wait for an epoch at its access node.
 constexpr DelayRange receipt_delays{0ms, 130ms};
+constexpr DelayRange leader_stall_durations{0ms, 40ms};
 constexpr DelayRange leader_backlogs{0ms, 800ms};
 /// Per epoch, of a measurement that is not renewed.
 constexpr double overload_decay = 0.95;
-constexpr double link_count_decay = 0.99;
 
 }  // namespace
 
@@ -40,8 +40,6 @@ double HostOverloadMeter::take_sample(Duration review_delay) {
   const CongestionMonitor::MapTotals& totals = congestion_.get_map_totals();
   const CongestionMonitor::MapTotals previous = std::exchange(map_totals_, totals);
   const std::int64_t link_count = totals.link_count - previous.link_count;
-  link_count_ = std::max(link_count_ * link_count_decay,
-                         static_cast<double>(link_count * epoch_duration / interval));
   map_delay_ = (totals.delay - previous.delay) / std::max<std::int64_t>(link_count, 1);
   stall_duration_ = stall_duration * epoch_duration.count() / interval.count();
   review_delay_ = review_delay;
@@ -60,8 +58,10 @@ double RegionOverloadMeter::take_sample(Duration leader_backlog) {
   if (delay == Duration::max()) return overload_ *= overload_decay;
   shortest_delay_ = std::min(shortest_delay_, delay);
   const Duration round_trip = std::max(shortest_delay_, max_round_trip);
-  return overload_ = std::max(receipt_delays.get_overload(delay - round_trip),
-                              leader_backlogs.get_overload(leader_backlog));
+  return overload_ = std::max(
+             {receipt_delays.get_overload(delay - round_trip),
+              leader_stall_durations.get_overload(epoch_duration * leader_stall_percent_ / 100),
+              leader_backlogs.get_overload(leader_backlog)});
 }
 
 }  // namespace skylease::terminal

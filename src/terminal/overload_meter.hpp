@@ -18,8 +18,6 @@ class HostOverloadMeter {
   /// `review_delay` is that of the reviews with a deadline.
   double take_sample(Duration review_delay);
   std::string describe_sample() const;
-  /// Returns the recent peak of the links that the maps of one epoch renew.
-  double get_link_count() const { return link_count_; }
 
  private:
   const HostClock& clock_;
@@ -27,7 +25,6 @@ class HostOverloadMeter {
   Time sample_time_ = clock_.get_time();
   Duration total_stall_duration_{};
   CongestionMonitor::MapTotals map_totals_;
-  double link_count_ = 0;
   // Of the last sample.
   Duration map_delay_{};
   Duration stall_duration_{};  ///< Per epoch.
@@ -38,6 +35,7 @@ class HostOverloadMeter {
 class RegionOverloadMeter {
  public:
   void add_receipt_delay(Duration delay) { epoch_delay_ = std::min(epoch_delay_, delay); }
+  void set_leader_stall(std::uint32_t stall_percent) { leader_stall_percent_ = stall_percent; }
   /// Call it once per epoch. `leader_backlog` is what the leader's last receipt stated.
   double take_sample(Duration leader_backlog);
 
@@ -45,6 +43,7 @@ class RegionOverloadMeter {
   /// The shortest since the last sample, because a loss or a slow path delays only some receipts.
   Duration epoch_delay_ = Duration::max();
   Duration shortest_delay_ = Duration::max();
+  std::uint32_t leader_stall_percent_ = 0;
   double overload_ = 0;
 };
 

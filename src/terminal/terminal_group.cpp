@@ -229,6 +229,7 @@ bool TerminalGroup::handle_downlink(AccessNodeId node, const wire::Downlink& dow
   // A receipt from a deposed leader does not show that the current one has the batch.
   if (downlink.term() == terms_[downlink.region()]) {
     admissions_.set_leader_backlog(region, downlink.backlog_ms() * 1ms);
+    uplink_.set_leader_stall(region, downlink.stall_percent());
     for (const std::uint64_t batch_id : downlink.received_batch_ids()) {
       uplink_.handle_receipt(node, batch_id, downlink.request_backlog_ms() * 1ms);
     }

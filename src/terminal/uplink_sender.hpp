@@ -47,6 +47,9 @@ class UplinkSender {
   /// Sends the request or release of `terminal` at `time`, without waiting for a review.
   void schedule_repeat(Terminal& terminal, Time time);
   void handle_receipt(AccessNodeId node, std::uint64_t batch_id, Duration request_backlog);
+  void set_leader_stall(RegionId region, std::uint32_t stall_percent) {
+    newcomers_.set_leader_stall(region, stall_percent);
+  }
   /// A new leader has no backlog, and needs the reports and requests at once.
   void begin_term(RegionId region);
   /// Permits or refuses the queued requests of newcomers. No backlog of reviews may delay this.

@@ -105,7 +105,7 @@ MATCHER_P2(IsClaim, node_index, kind, "") {
 /// Lets all users send their first requests in the same epoch.
 inline Tunables make_unthrottled_tunables() {
   Tunables tunables;
-  tunables.load_limits.initial_request_window = 10'000'000;
+  tunables.load_limits.min_throttled_user_count = 1'000'000;
   return tunables;
 }
 
@@ -204,6 +204,7 @@ class GroupFixture : public testing::Test {
   Duration receipt_delay{};
   Duration leader_backlog{};
   Duration request_backlog{};
+  std::uint32_t leader_stall_percent = 0;
   std::vector<Transmission<TerminalReport>> reports;
   std::vector<Transmission<AdmissionRequest>> requests;
   std::vector<Transmission<Claim>> claims;
@@ -238,11 +239,14 @@ class GroupFixture : public testing::Test {
     if (decoded.message.has_claim_request()) answer_claims(decoded);
     if (decoded.message.has_map_segment()) map_replies.push_back(decoded.message.map_segment());
     if (decoded.batch_id != 0 && returns_receipts && reaches_leader[to_index(decoded.node)]) {
-      receipts_.emplace(
-          context.now + receipt_delay,
-          make_downlink(
-              decoded.node,
-              {{decoded.batch_id}, {}, receipt_term, region, leader_backlog, request_backlog}));
+      receipts_.emplace(context.now + receipt_delay,
+                        make_downlink(decoded.node, {{decoded.batch_id},
+                                                     {},
+                                                     receipt_term,
+                                                     region,
+                                                     leader_backlog,
+                                                     request_backlog,
+                                                     leader_stall_percent}));
       deliver_due_receipts();
     }
   }

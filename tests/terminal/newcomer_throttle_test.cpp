@@ -32,6 +32,7 @@ class NewcomerThrottleTest : public GroupFixture {
              requests[answered_count_].time + *decision_time <= context.now;
            ++answered_count_) {
         const AdmissionRequest& request = requests[answered_count_].row;
+        if (request.terms.min_rate_bps > 0 && !decides_minimums) continue;
         send_answer(
             {.user = request.report.user, .sequence = request.sequence, .terms = request.terms});
       }
@@ -58,6 +59,7 @@ class NewcomerThrottleTest : public GroupFixture {
   }
 
   std::optional<Duration> decision_time = 250ms;
+  bool decides_minimums = true;
   Duration map_timer_delay{};
 
  private:
@@ -103,7 +105,7 @@ TEST_F(NewcomerThrottleTest, LeaderThatDecidesNothingGetsOneWindowAndTheOthersAr
   decision_time.reset();
   request_admissions(0, user_count);
   run_for(2300ms);
-  EXPECT_LE(count_requested_users(), 512);
+  EXPECT_LE(count_requested_users(), 600);
   EXPECT_EQ(get_metric("overload_refusals_total"), user_count - count_requested_users());
   const Terminal& terminal = group.get_terminal(UserId{user_count - 1});
   EXPECT_TRUE(terminal.is_refused());
@@ -140,6 +142,26 @@ TEST_F(NewcomerThrottleTest, LateReceiptsStopAdmissions) {
   request_admissions(resident_count, user_count);
   run_for(4s);
   EXPECT_LT(count_requested_users(), 3 * resident_count);
+}
+
+TEST_F(NewcomerThrottleTest, StalledLeaderStopsAdmissionsAlthoughItsReceiptsAreFast) {
+  admit_residents();
+  leader_stall_percent = 70;
+  request_admissions(resident_count, user_count);
+  run_for(4s);
+  EXPECT_LT(count_requested_users(), 2 * resident_count);
+}
+
+TEST_F(NewcomerThrottleTest, UndecidedMinimumsStopOnlyFurtherMinimums) {
+  admit_residents();
+  decides_minimums = false;
+  request_admissions(1000, 1100, minimum_terms);
+  run_for(3s);
+  request_admissions(1100, 1200, minimum_terms);
+  request_admissions(1200, 3000);
+  run_for(2500ms);
+  EXPECT_EQ(count_requested_users(), 2900);
+  EXPECT_EQ(get_metric("admitted_users"), 2800);
 }
 
 TEST_F(NewcomerThrottleTest, MinimumsPrecedeBestEffortThatHasWaitedLonger) {

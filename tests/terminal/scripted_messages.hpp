@@ -77,6 +77,7 @@ struct DownlinkContent {
   RegionId region{};
   Duration backlog{};
   Duration request_backlog{};
+  std::uint32_t stall_percent = 0;
 };
 
 inline SentMessage make_downlink(AccessNodeId node, const DownlinkContent& content) {
@@ -86,6 +87,7 @@ inline SentMessage make_downlink(AccessNodeId node, const DownlinkContent& conte
   downlink.set_term(content.term);
   downlink.set_backlog_ms(content.backlog / 1ms);
   downlink.set_request_backlog_ms(content.request_backlog / 1ms);
+  downlink.set_stall_percent(content.stall_percent);
   for (const std::uint64_t id : content.batch_ids) downlink.add_received_batch_ids(id);
   for (const Answer& answer : content.answers) append_answer(downlink, answer);
   return {{to_address(node), to_address(TerminalHostId{0})}, message.SerializeAsString()};
