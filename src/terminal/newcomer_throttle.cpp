@@ -27,6 +27,9 @@ constexpr std::size_t epochs_per_window = 3;
 /// A minimum's decision takes about this many times longer. It counts as a best-effort request
 /// for the first part of that time, so that a burst of minimums opens the window as fast.
 constexpr std::size_t minimum_duration_factor = 4;
+/// A host with up to this multiple of `min_throttled_user_count` users needs about 1% of a core.
+/// Other programs cause its delays, so they do not reduce its windows.
+constexpr std::int64_t small_host_factor = 16;
 /// A class is stalled while this many of its requests are undecided for this long.
 constexpr std::ptrdiff_t min_stalled_count = 16;
 constexpr Duration min_stalled_age = 2500ms;
@@ -144,9 +147,11 @@ NewcomerThrottle::Decisions NewcomerThrottle::handle_timer() {
       return !terminal.is_active() || terminal.admission.phase == Phase::refused;
     });
   }
+  const bool is_small_host = std::int64_t{terminals_.get_users().user_count} <=
+                             small_host_factor * limits_.min_throttled_user_count;
   for (auto& [id, region] : regions_) {
     const double region_overload = region.meter.take_sample(admissions_.get_leader_backlog(id));
-    update_window(region, std::max(host_overload, region_overload));
+    update_window(region, is_small_host ? 0 : std::max(host_overload, region_overload));
     region.epoch_permit_count = 0;
     process_queue(region, minimum, decisions);
     process_queue(region, best_effort, decisions);

@@ -25,7 +25,9 @@ constexpr DelayRange stall_durations{0ms, 30ms};
 constexpr DelayRange review_delays{20ms, 120ms};
 /// Beyond the round trip. A receipt can wait for an epoch at its access node.
 constexpr DelayRange receipt_delays{0ms, 130ms};
-constexpr DelayRange leader_stall_durations{0ms, 40ms};
+/// A leader does the same work in fewer steps while it waits for a CPU, so it tolerates more. This
+/// is its stall per epoch of running time.
+constexpr DelayRange leader_stall_durations{0ms, 200ms};
 constexpr DelayRange leader_backlogs{0ms, 800ms};
 /// Per epoch, of a measurement that is not renewed.
 constexpr double overload_decay = 0.95;
@@ -58,10 +60,11 @@ double RegionOverloadMeter::take_sample(Duration leader_backlog) {
   if (delay == Duration::max()) return overload_ *= overload_decay;
   shortest_delay_ = std::min(shortest_delay_, delay);
   const Duration round_trip = std::max(shortest_delay_, max_round_trip);
-  return overload_ = std::max(
-             {receipt_delays.get_overload(delay - round_trip),
-              leader_stall_durations.get_overload(epoch_duration * leader_stall_percent_ / 100),
-              leader_backlogs.get_overload(leader_backlog)});
+  const std::int64_t stall_percent = std::min(leader_stall_percent_, 95U);
+  const Duration leader_stall = epoch_duration * stall_percent / (100 - stall_percent);
+  return overload_ = std::max({receipt_delays.get_overload(delay - round_trip),
+                               leader_stall_durations.get_overload(leader_stall),
+                               leader_backlogs.get_overload(leader_backlog)});
 }
 
 }  // namespace skylease::terminal

@@ -8,6 +8,9 @@ namespace {
 
 /// A closed window needs a few epochs without overload before it admits again.
 constexpr double min_size = 0.5;
+/// Per epoch of overload. The window is closed meanwhile, so this need not stop the requests. A
+/// faster decrease would let the noise of a busy machine keep the window near 0.
+constexpr double shrink_factor = 0.85;
 /// Up to this size the window grows with time, because it has too few decisions.
 constexpr double max_probing_size = 64;
 /// Without overload, each decision adds this many slots.
@@ -25,11 +28,16 @@ double RequestWindow::get_lasting_overload() const {
   return sorted[sorted.size() / 2];
 }
 
+std::size_t RequestWindow::get_size() const {
+  return is_closed_ ? 0 : static_cast<std::size_t>(size_);
+}
+
 void RequestWindow::update_size(double overload, std::size_t decided_count, bool is_limiting) {
   samples_[sample_count_++ % samples_.size()] = overload;
   const double lasting_overload = get_lasting_overload();
-  if (lasting_overload > 1) {
-    size_ = std::max(size_ * std::exp2(-std::min(2 * (lasting_overload - 1), 1.0)), min_size);
+  is_closed_ = lasting_overload > 1;
+  if (is_closed_) {
+    size_ = std::max(size_ * shrink_factor, min_size);
     recent_overload_ = 1;
     return;
   }

@@ -12,7 +12,8 @@ constexpr ServiceTerms minimum_terms{.min_rate_bps = 16'000};
 /// A scripted leader admits each request after `decision_time`, unless that is absent.
 class NewcomerThrottleTest : public GroupFixture {
  protected:
-  NewcomerThrottleTest() : GroupFixture({}, user_count) {
+  explicit NewcomerThrottleTest(std::uint32_t host_user_count = user_count)
+      : GroupFixture({}, host_user_count) {
     radio.valid_epochs = 1000;
     request_backlog = 1ms;
   }
@@ -126,13 +127,27 @@ TEST_F(NewcomerThrottleTest, LateMapsStopAdmissionsUntilTheyArePunctualAgain) {
   EXPECT_EQ(get_metric("admitted_users"), user_count);
 }
 
-TEST_F(NewcomerThrottleTest, SmallHostAdmitsDespiteLateMaps) {
+TEST_F(NewcomerThrottleTest, FirstUsersAreAdmittedDespiteLateMaps) {
   admit_residents(50);
   map_timer_delay = 60ms;
   run_for(2s);
   request_admissions(50, 100);
   run_for(1s);
   EXPECT_EQ(get_metric("admitted_users"), 100);
+}
+
+class SmallHostTest : public NewcomerThrottleTest {
+ protected:
+  SmallHostTest() : NewcomerThrottleTest(3 * resident_count) {}
+};
+
+TEST_F(SmallHostTest, RefusesNobodyForLateMaps) {
+  admit_residents();
+  map_timer_delay = 60ms;
+  run_for(2s);
+  request_admissions(resident_count, 3 * resident_count);
+  run_for(2s);
+  EXPECT_EQ(get_metric("admitted_users"), 3 * resident_count);
 }
 
 TEST_F(NewcomerThrottleTest, LateReceiptsStopAdmissions) {
@@ -146,7 +161,7 @@ TEST_F(NewcomerThrottleTest, LateReceiptsStopAdmissions) {
 
 TEST_F(NewcomerThrottleTest, StalledLeaderStopsAdmissionsAlthoughItsReceiptsAreFast) {
   admit_residents();
-  leader_stall_percent = 70;
+  leader_stall_percent = 90;
   request_admissions(resident_count, user_count);
   run_for(4s);
   EXPECT_LT(count_requested_users(), 2 * resident_count);
@@ -195,6 +210,13 @@ TEST(RequestWindowTest, AdmissionsConvergeToTheCapacityAlthoughTheirCostIsDelaye
   }
   EXPECT_GT(admitted_counts.back(), 0.85 * capacity);
   EXPECT_LT(admitted_counts.back(), 1.02 * capacity);
+}
+
+TEST(RequestWindowTest, ShortOverloadsOfABusyMachineDoNotKeepItClosed) {
+  RequestWindow window(256);
+  for (int epoch = 0; epoch < 600; ++epoch)
+    window.update_size(epoch % 30 < 4 ? 2 : 0.5, window.get_size() / 3, /*is_limiting=*/true);
+  EXPECT_GE(window.get_size(), 256);
 }
 
 TEST(RequestWindowTest, SinglePauseDoesNotShrinkIt) {
