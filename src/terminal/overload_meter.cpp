@@ -29,6 +29,8 @@ constexpr DelayRange receipt_delays{0ms, 130ms};
 /// is its stall per epoch of running time.
 constexpr DelayRange leader_stall_durations{0ms, 200ms};
 constexpr DelayRange leader_backlogs{0ms, 800ms};
+/// Per epoch. A delay that no longer changes is that of a slower path, which no refusal relieves.
+constexpr Duration round_trip_increase = 2ms;
 /// Per epoch, of a measurement that is not renewed.
 constexpr double overload_decay = 0.95;
 
@@ -58,11 +60,10 @@ double RegionOverloadMeter::take_sample(Duration leader_backlog) {
   const Duration delay = std::exchange(epoch_delay_, Duration::max());
   // Missing receipts can be those of a failure. They stop the decisions, and so the window.
   if (delay == Duration::max()) return overload_ *= overload_decay;
-  shortest_delay_ = std::min(shortest_delay_, delay);
-  const Duration round_trip = std::max(shortest_delay_, max_round_trip);
+  round_trip_ = std::max(std::min(round_trip_ + round_trip_increase, delay), max_round_trip);
   const std::int64_t stall_percent = std::min(leader_stall_percent_, 95U);
   const Duration leader_stall = epoch_duration * stall_percent / (100 - stall_percent);
-  return overload_ = std::max({receipt_delays.get_overload(delay - round_trip),
+  return overload_ = std::max({receipt_delays.get_overload(delay - round_trip_),
                                leader_stall_durations.get_overload(leader_stall),
                                leader_backlogs.get_overload(leader_backlog)});
 }

@@ -42,7 +42,7 @@ class RegionOverloadMeter {
  private:
   /// The shortest since the last sample, because a loss or a slow path delays only some receipts.
   Duration epoch_delay_ = Duration::max();
-  Duration shortest_delay_ = Duration::max();
+  Duration round_trip_ = 1h;  ///< Without queues.
   std::uint32_t leader_stall_percent_ = 0;
   double overload_ = 0;
 };

@@ -159,6 +159,20 @@ TEST_F(NewcomerThrottleTest, LateReceiptsStopAdmissions) {
   EXPECT_LT(count_requested_users(), 3 * resident_count);
 }
 
+TEST_F(NewcomerThrottleTest, PathThatStaysSlowerAdmitsAgain) {
+  admit_residents();
+  receipt_delay = 350ms;
+  decision_time = 500ms;
+  // The reports of admitted users renew the measurement in each epoch.
+  for (std::uint32_t index = 0; index < 120; ++index) {
+    group.set_demand(to_id<UserId>(index), 1000);
+    run_for(50ms);
+  }
+  request_admissions(resident_count, resident_count + 200);
+  run_for(1500ms);
+  EXPECT_EQ(get_metric("admitted_users"), resident_count + 200);
+}
+
 TEST_F(NewcomerThrottleTest, StalledLeaderStopsAdmissionsAlthoughItsReceiptsAreFast) {
   admit_residents();
   leader_stall_percent = 90;
