@@ -213,3 +213,40 @@ Requests now have flow control, lateness no longer starts elections, and late ac
 
 **Does `zanthe-10x-hotspots` keep its promises on 400 cores, with controllers beside gateways and a machine lost at a peak? If not, what are the first violations, and which role is late first?**
 The smallest cluster that answers this has those 400 cores, as 50 machines, and one that checks. The layout that collapsed had 13 machines for controllers and gateways, so this one has 14.
+
+## 20 million users on 400 cores at 760cc862
+
+Fresh machines of the same kind, with an MTU of 1,500: 18 for terminal hosts, 18 for access nodes, and 14 for controllers, gateways and the registry together. The `develop` build, seed 54001, one run. No machine was exchanged:
+other guests took 65 of the 400 cores, and over 3.4 of 8 on five machines. One control machine lost its power at 49 s, a second before Mecca's leader and five satellites fail, and started again at 55 s.
+
+**It no longer collapses, but it failed and is invalid**, by a generator lag of 180 ms.
+
+| Measure | 49affbe2, with separate gateways | 760cc862 |
+|---|---|---|
+| Admitted | 19.6 million | 18.1 million; 1.88 million `overloaded` at the end, 1.06 million of them on one machine |
+| `lost_admission`; `leaked_lease` | 13; 200 | 0; 0 |
+| `slow_restore`; `unadopted_claim` | 167,045; 101,896 | 557; 4,622 |
+| `unserved_minimum`; `displaced_minimum` | 25,051; 18,277 | 23,808; 1,328 |
+| `unanswered_request` | 18,691, from the first transmission | 59,966 of 50 million, from the arrival; the slowest took 7.3 s |
+| Availability | 99.55% | 99.78%; 97% of the lost epochs are missed maps |
+| Restores, with group restores; late maps | 39 million; 1.4 million | 31 million; 1.2 million |
+| Cores of the nodes | 162 | 137 |
+
+The 100 regions had 146 leaderships, 27 of them handovers. The earlier run also had a partition, and other machines, so the columns do not isolate the changes.
+
+| Machines, from 20 to 73 s | Cores | Nodes computing | Nodes in the kernel | Launchers | Tunnel, sampler, system | Taken by the hypervisor | Threads waiting for a CPU |
+|---|---|---|---|---|---|---|---|
+| Terminal hosts | 144 | 44.5 | 7.8 | 4.8 | 15.7 | 23.5 | 122 |
+| Access nodes | 144 | 33.0 | 11.9 | 10.0 | 18.2 | 20.7 | 684 |
+| Controllers, gateways, registry | 112 | 26.5 | 10.3 | 5.1 | 15.9 | 20.7 | 150 |
+
+`check` lists five examples of each counter. These were read from the history:
+
+| First violations | What the history shows |
+|---|---|
+| `unanswered_request`, from 0.3 s | The request window sent the request 4.2 s after the arrival, without a refusal before, and its answer took 0.9 s |
+| `displaced_minimum`, from 12.3 s | The primary's maps are late, so the terminal promotes its copy. The standby withdraws that floor after one epoch, on a nearly empty beam, and a new claim follows an epoch later. Two users show this sequence |
+| `unadopted_claim`, from 19.3 s | Five regions at once. The one claim that was read was adopted after 2.3 s, in term 1. The cause is not traced |
+| `unserved_minimum` and `slow_restore`, from 25 s | All ten examples are ships of one host, whose machine lost 55% of its CPU time. Its 11,258 minimums are scattered over an ocean, so it got 4,200 datagrams per epoch, and had 793,483 late maps: two thirds of the cluster's |
+
+**The slowest machine sets the result.** The throttle protected one of the two slow host machines, by refusing 96% of its users. On the other it could not: the ships were admitted while the machine was still fast enough, and a host's cost follows the access nodes that it hears, not its users.

@@ -73,7 +73,8 @@ export class CapacityLayer {
   describeArea(index) {
     const area = this.areas[index];
     if (!area) return "";
-    return `${formatUsedShare(area)} used\nroughly ${formatSpareRate(area)} spare, before fade margins`;
+    const spareRate = `roughly ${formatSpareRate(area)} spare, before fade margins`;
+    return `${formatUsedShare(area)} used\n${spareRate}`;
   }
 
   /** @param {CanvasRenderingContext2D} context */
