@@ -18,6 +18,12 @@ namespace skylease {
 namespace controller {
 namespace {
 
+wire::Message make_raft_message(std::string_view payload) {
+  wire::Message message;
+  message.set_raft(payload.data(), payload.size());
+  return message;
+}
+
 class Controller final : public Node, private raft::Host {
  public:
   Controller(const Network& network, NodeOptions options, NodeContext& context)
@@ -65,7 +71,8 @@ class Controller final : public Node, private raft::Host {
 
   void handle_timer() override {
     const Time now = environment_.get_time();
-    if (now >= gateways_.get_next_probe_time()) {
+    const bool is_probe_due = now >= gateways_.get_next_probe_time();
+    if (is_probe_due) {
       gateways_.send_probes();
       succession_.check_gateway_contact();
       succession_.send_deferred_notice();
@@ -75,7 +82,8 @@ class Controller final : public Node, private raft::Host {
     }
     if (succession_.is_draining() && replica_.is_ready()) replica_.resign_leadership(now);
     if (clock_.is_refuted() && replica_.is_ready()) replica_.resign_leadership(now);
-    if (now >= replica_.get_next_timer()) replica_.handle_timer(now);
+    // An idle follower then needs no wake-up besides that for its probe.
+    if (is_probe_due || now >= replica_.get_next_timer()) replica_.handle_timer(now);
     update_leadership();
     if (leadership_ && now >= leadership_->get_next_timer()) leadership_->handle_timer();
     if (needs_warm_planner() && now >= next_preload_time_) {
@@ -182,9 +190,11 @@ class Controller final : public Node, private raft::Host {
 
  private:
   void send_to_member(std::size_t member_index, std::string_view payload) override {
-    wire::Message message;
-    message.set_raft(payload.data(), payload.size());
-    peers_.send_message(member_index, message);
+    peers_.send_message(member_index, make_raft_message(payload));
+  }
+
+  void send_keepalive(std::size_t member_index, std::string_view payload) override {
+    peers_.send_message(member_index, make_raft_message(payload), /*is_deferrable=*/true);
   }
 
   void submit_write(DiskWrite write) override {

@@ -12,8 +12,9 @@ static_assert(raft::max_message_bytes + relay_overhead_bytes <= max_payload_byte
 
 }  // namespace
 
-void PeerRouter::send_message(std::size_t member_index, const wire::Message& message) {
-  send_directly(member_index, message);
+void PeerRouter::send_message(std::size_t member_index, const wire::Message& message,
+                              bool is_deferrable) {
+  send_directly(member_index, message, is_deferrable);
   const std::optional<std::size_t> relay_index = select_relay(member_index);
   if (!relay_index) return;
   wire::Message copy;
@@ -29,14 +30,16 @@ const std::vector<ControllerId>& PeerRouter::get_replicas() const {
   return environment_.network.get_region(environment_.region).replicas;
 }
 
-void PeerRouter::send_directly(std::size_t member_index, const wire::Message& message) const {
+void PeerRouter::send_directly(std::size_t member_index, const wire::Message& message,
+                               bool is_deferrable) const {
   if (member_index >= get_replicas().size()) return;
   const ControllerId member = get_replicas()[member_index];
   const raft::Replica& replica = environment_.replica;
   // A recovered group needs a member that the layout has removed, until it has repeated the move.
   if (replica.is_voting() && replica.get_membership().contains(member_index)) {
-    environment_.context.send_message({environment_.options.address, to_address(member)},
-                                      message.SerializeAsString());
+    environment_.context.send_message(
+        {environment_.options.address, to_address(member), std::nullopt, is_deferrable},
+        message.SerializeAsString());
   } else {
     environment_.send_to_controller(member, message);
   }

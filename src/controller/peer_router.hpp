@@ -21,7 +21,8 @@ class PeerRouter {
   PeerRouter(const Environment& environment, std::size_t own_index)
       : environment_(environment), own_index_(own_index) {}
 
-  void send_message(std::size_t member_index, const wire::Message& message);
+  void send_message(std::size_t member_index, const wire::Message& message,
+                    bool is_deferrable = false);
   /// Forwards `message`, or gives it to `handler`. Returns false if it is malformed.
   bool handle_message(std::size_t sender_index, const wire::Message& message,
                       const Handler& handler);
@@ -35,7 +36,8 @@ class PeerRouter {
 
   /// A member that is not among these has been added, and this node has yet to learn of it.
   const std::vector<ControllerId>& get_replicas() const;
-  void send_directly(std::size_t member_index, const wire::Message& message) const;
+  void send_directly(std::size_t member_index, const wire::Message& message,
+                     bool is_deferrable = false) const;
   /// Returns nothing if the direct path suffices.
   std::optional<std::size_t> select_relay(std::size_t member_index);
 

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "core/timing.hpp"
+#include "protocol/input_limits.hpp"
 
 namespace skylease {
 namespace {
@@ -144,7 +145,7 @@ bool EpochClock::handle_message(const Envelope& envelope, const wire::Message& m
       was_confirmed_ && self_.role == Role::gateway && envelope.source.role == Role::controller;
   response.set_provisional(is_calibrating() && is_provisional_ && !confirms_controller);
   context_.send_message({self_, envelope.source, envelope.gateway,
-                         /*is_deferrable=*/envelope.source.role == Role::access_node},
+                         /*is_deferrable=*/defers_messages(envelope.source.role)},
                         reply.SerializeAsString());
   return true;
 }

@@ -1,4 +1,4 @@
-// The messages that an overloaded node or forwarder handles last, and discards first.
+// The messages that a node or forwarder may handle late, or discard under overload.
 #pragma once
 
 #include <string_view>
@@ -17,6 +17,11 @@ constexpr bool is_bulk_message(const Envelope& envelope, std::string_view payloa
   return (envelope.source.role == Role::access_node ||
           envelope.destination.role == Role::access_node) &&
          (payload.starts_with(uplink_message_tag) || payload.starts_with(downlink_message_tag));
+}
+
+/// True if a node of `role` does not wake for a message with `Envelope::is_deferrable`.
+constexpr bool defers_messages(Role role) {
+  return role == Role::access_node || role == Role::controller;
 }
 
 /// Returns the input delay beyond which a gateway or controller discards bulk messages.

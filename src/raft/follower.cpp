@@ -1,6 +1,7 @@
 #include "raft/follower.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace skylease::raft {
 
@@ -29,6 +30,7 @@ bool Follower::contradicts_committed_log(const wire::Append& append) const {
 
 void Follower::handle_append(const wire::Append& append) {
   acknowledgement_pending_ = true;
+  has_progress_ |= append.round() > round_ || append.entries_size() > 0 || append.has_chunk();
   timestamp_us_ = std::max(timestamp_us_, append.timestamp_us());
   round_ = std::max(round_, append.round());
   leader_commit_index_ = std::max(leader_commit_index_, append.commit_index());
@@ -54,6 +56,8 @@ void Follower::handle_timer(Time now) {
   if (now < get_next_timer() && get_durable_index() == acknowledged_index_) return;
   acknowledgement_pending_ = false;
   next_acknowledgement_time_ = now + batch_interval;
+  const bool is_keepalive = !std::exchange(has_progress_, false) && member_.voting &&
+                            acknowledged_index_ == get_durable_index();
   acknowledged_index_ = get_durable_index();
 
   wire::Message message;
@@ -70,7 +74,7 @@ void Follower::handle_timer(Time now) {
   } else {
     *acknowledgement.mutable_entries() = entries_.make_receipt();
   }
-  member_.send_message(leader_index_, std::move(message));
+  member_.send_message(leader_index_, std::move(message), is_keepalive);
 }
 
 Time Follower::get_next_timer() const {

@@ -46,6 +46,7 @@ class Follower {
   Index acknowledged_index_ = 0;
   /// False while `entries_` only assumes that the committed entries match the leader's.
   bool is_match_verified_ = false;
+  bool has_progress_ = false;  ///< The next acknowledgement has more than a new timestamp.
   bool acknowledgement_pending_ = false;
   Time next_acknowledgement_time_;
 };

@@ -22,6 +22,11 @@ class Host {
 
   /// Sends one datagram, which can be lost, duplicated, delayed or reordered.
   virtual void send_to_member(std::size_t member_index, std::string_view payload) = 0;
+  /// The same for a heartbeat or its acknowledgement that only shows that the sender is alive. The
+  /// receiver may read it up to a `heartbeat_interval` late, if it then uses the time of arrival.
+  virtual void send_keepalive(std::size_t member_index, std::string_view payload) {
+    send_to_member(member_index, payload);
+  }
   /// The result goes to `Replica::handle_write_result`. File names start with `raft.`.
   virtual void submit_write(DiskWrite write) = 0;
   /// Receives committed entries in log order. Entries internal to the protocol are left out.

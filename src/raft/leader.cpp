@@ -332,9 +332,11 @@ void Leader::send_append(const Peer& peer, wire::Append append, Time now) {
   // An entry that this leader appended before the vote request arrives would void the vote.
   if (append.transfer_leadership() && !std::exchange(transfer_->is_announced, true))
     transfer_->deadline = std::max(transfer_->deadline, now + expected_vote_duration);
+  const bool is_keepalive = peer.status.voting && peer.can_succeed(now) && has_synced_log(peer) &&
+                            peer.round == rounds_.requested && !transfer_ && !append.stepped_down();
   wire::Message message;
   *message.mutable_append() = std::move(append);
-  member_.send_message(peer.member_index, std::move(message));
+  member_.send_message(peer.member_index, std::move(message), is_keepalive);
 }
 
 }  // namespace skylease::raft

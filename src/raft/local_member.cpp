@@ -32,7 +32,8 @@ const Membership& LocalMember::get_membership(Index index) const {
   return snapshot.membership ? *snapshot.membership : initial_membership;
 }
 
-void LocalMember::send_message(std::size_t member_index, wire::Message message) const {
+void LocalMember::send_message(std::size_t member_index, wire::Message message,
+                               bool is_keepalive) const {
   message.set_version(protocol_version);
   message.set_term(get_term());
   message.set_incarnation(incarnation);
@@ -41,7 +42,9 @@ void LocalMember::send_message(std::size_t member_index, wire::Message message) 
   std::array<char, max_message_bytes> buffer;
   const bool serialized = message.SerializeToArray(buffer.data(), buffer.size());
   SKYLEASE_ASSERT(serialized);
-  host.send_to_member(member_index, std::string_view(buffer.data(), message.GetCachedSize()));
+  const std::string_view payload(buffer.data(), message.GetCachedSize());
+  if (is_keepalive) return host.send_keepalive(member_index, payload);
+  host.send_to_member(member_index, payload);
 }
 
 void LocalMember::discard_log() {

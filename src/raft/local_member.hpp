@@ -33,7 +33,8 @@ struct LocalMember {
   }
 
   /// Adds the version, the term and this member's status to `message`, and sends it.
-  void send_message(std::size_t member_index, wire::Message message) const;
+  void send_message(std::size_t member_index, wire::Message message,
+                    bool is_keepalive = false) const;
   /// Call while this incarnation is known to have caught up, until `voting` is set.
   void accept_promotion();
   /// Continues like a new incarnation with an empty disk.

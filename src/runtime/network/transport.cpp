@@ -67,7 +67,7 @@ Transport::Transport(const Network& network, UdpSocket socket, Options options)
     socket_.set_sender_thread(sender_thread_.emplace(max_unsent_bytes));
     peer_socket_->set_sender_thread(peer_sender_thread_.emplace(max_unsent_bytes));
   }
-  if (address_.role == Role::access_node) socket_.open_deferred_socket();
+  if (defers_messages(address_.role)) socket_.open_deferred_socket();
   if (options.config.forwarder_port() != 0) {
     socket_.set_forwarder(
         {INADDR_LOOPBACK, static_cast<std::uint16_t>(options.config.forwarder_port())});
@@ -203,9 +203,13 @@ std::array<Time, input_class_count> Transport::list_next_arrivals() const {
   return times;
 }
 
-// Only access nodes have deferrable messages, and all their others are regular.
+// Deferrable messages belong to the first class that their receiver has.
 DelayQueue<ReceivedMessage>& Transport::select_due_queue(Time now) {
-  if (deferrable_arrivals_.get_next_time() < get_next_urgent_arrival()) return deferrable_arrivals_;
+  const InputClass first_class =
+      address_.role == Role::controller ? InputClass::peer : InputClass::regular;
+  if (const Time arrival = deferrable_arrivals_.get_next_time();
+      arrival <= now && arrival < arrivals_[to_index(first_class)].get_next_time())
+    return deferrable_arrivals_;
   return arrivals_[to_index(select_input_class(address_.role, list_next_arrivals(), now))];
 }
 

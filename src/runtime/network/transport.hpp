@@ -83,7 +83,7 @@ class Transport {
  private:
   /// A gateway only forwards the flag.
   bool is_deferrable(const Envelope& envelope) const {
-    return envelope.is_deferrable && address_.role == Role::access_node;
+    return envelope.is_deferrable && defers_messages(address_.role);
   }
   void send_outside_datagram(std::string_view payload);
   void dispatch_datagram(OutgoingDatagram datagram, Role receiver, Time arrival, Time now);

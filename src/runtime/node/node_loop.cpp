@@ -123,7 +123,7 @@ void NodeLoop::run_node(Node& node) {
     if (const Time now = get_record_time();
         ready.launcher && (now >= query_pause_end_ || transport.get_next_arrival() > now)) {
       // A command must not overtake the messages that were deferred before it.
-      if (resources_.role == Role::access_node && !ready.is_outdated) {
+      if (defers_messages(resources_.role) && !ready.is_outdated) {
         drain_sockets(ready, get_record_time());
         deliver_messages(node, get_record_time());
       }
@@ -134,6 +134,7 @@ void NodeLoop::run_node(Node& node) {
       for (const WriteResult& result : resources_.disk->take_results()) {
         node.handle_write_result(result.id, result.succeeded);
       }
+      min_delivery_time_ = get_record_time();
     }
 
     const Time drain_time = get_record_time();
@@ -241,7 +242,7 @@ void NodeLoop::deliver_messages(Node& node, Time now) {
   advance_input_time();
   while (const std::optional<ReceivedMessage> message = resources_.transport.take_message(now)) {
     // Only the intended wait is hidden from the node, so that it still notices a stall.
-    if (message->envelope.is_deferrable && resources_.role == Role::access_node) {
+    if (message->envelope.is_deferrable && defers_messages(resources_.role)) {
       deferral_ =
           std::max(std::min(wait_end_, now) - std::max(message->due_time, min_delivery_time_), 0us);
     }
