@@ -11,4 +11,4 @@
 
 **Not fixed.** Claims still wait while slow disks or repeated pauses leave no leader for 2 s: `known_failures/claims_wait_for_a_leader`.
 There, each sync takes 915 ms. A new leader comes 1.9 s after the pause, which fits a sync in progress and one for the vote.
-`leaders_pause_on_lossy_relay` fails 3 of 9 seeds. In seed 4, one replica wins three terms in a row and is paused about 0.5 s after each of the first two wins. Neither costs a grant.
+Short pauses are [fixed](paused-leader-steps-down.md), and `long_pauses_on_lossy_relay` rarely fails. Neither costs a grant.
