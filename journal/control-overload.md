@@ -9,10 +9,10 @@ handovers for an "unreachable" access node. Hosts sent 184,000 datagrams, access
 
 | Where | Rule |
 |---|---|
-| `OverloadMonitor` | Three separate delays of 100 ms or more in 5 s are an overload. The extension is four times the third longest, less 300 ms |
-| Raft, for regions and the registry | A member measures its own stalls and the silences of all members, and a leader announces its extension. It lengthens the election timeout, the check of the quorum, the ranks' spacing and the repeats of votes, by up to 2 s |
+| `OverloadMonitor` | Three separate delays of 100 ms or more in 5 s are an overload. The extension is four times the third longest, less 300 ms, and at most 600 ms. It ends after 2 s without a delay |
+| Raft, for regions and the registry | A member measures its own stalls and the silences of all members, and a leader announces its extension. It lengthens the election timeout, the check of the quorum, the ranks' spacing and the repeats of votes |
 | | A leader that has just stalled does not step down for 200 ms. The acknowledgements are in its queue |
-| Gateways and leaders | They announce their extension, of up to 1 s, in time responses and session segments. Access nodes pass the gateway's on to the leader |
+| Gateways and leaders | They announce their extension in time responses and session segments. Access nodes pass the gateway's on to the leader |
 | Access nodes | With an announcement, they keep their gateway for four more epochs, send no redundant probes, send Hellos later, and copy overdue requests to one follower instead of four |
 | Leaders | With an extension, they hand over for no unreached node, wait longer for sessions, probe less and commit less often |
 | Output | Messages between replicas have their own queue and thread, and bypass the bundle forwarders |
@@ -28,6 +28,7 @@ what it may discard, because the payload is encrypted. Older programs ignore it 
 | Double the timeouts after repeated terms (prototype) | Not kept: it slows the second of two real failovers, and acts only after elections |
 | Accept the leader's extension only after a change of leader, so that a starved leader is replaced once | 27 leaderships instead of 20, one run each. The load follows the leader, and `LeaderBalancer` already leaves a loaded machine |
 | Only heartbeats bypass the forwarders | Not built: Raft infers a loss when a later datagram overtakes an entry by 70 ms, so it would repeat every entry |
+| Extensions of up to 2 s for Raft and 1 s for sessions, which lasted up to 8 s | **Undone**, see [the bug](bugs/pauses-delay-a-failover.md). The measurements below had these limits |
 | Count every silence of the group | A group without a quorum then extended its timeouts, which `RecoveryTest` caught. Only a silence after a leader's message counts |
 | Expired uplinks go first at a controller, so that its input delay stays bounded | **Undone.** In a simulation, discarding a flood kept a slow successor from reading any claim for 2.4 s: 11,053 `unadopted_claim` instead of 0 |
 | An access node repeats a large report of claims only after its acknowledgement | **Undone.** No gain, and `several` 5047 failed 9 of 9 reseeds |
@@ -57,8 +58,11 @@ In `zanthe-faults`, a leader woke 430 times per second and a follower 100 times.
 | Change | Scenario | Controllers' cores | Loop iterations |
 |---|---|---|---|
 | A busy leader wakes only for its ticks, and visits only active sessions; the review schedule skips blocks | `south-america.toml` | 0.75 to 0.67 | Of a leader: 27,000 to 9,000 |
-| Idle heartbeats, their acknowledgements and probe replies are [deferrable](node-cost.md#deferrable-messages); a steady stream is committed once per epoch | 2,000 users in ten regions | 0.81 to 0.66; gateways 0.23 to 0.21 | Of all: 220,000 to 134,000 |
+| Idle heartbeats, their acknowledgements and probe replies are [deferrable](node-cost.md#deferrable-messages). This run also committed a steady stream only once per epoch | 2,000 users in ten regions | 0.81 to 0.66; gateways 0.23 to 0.21 | Of all: 220,000 to 134,000 |
 | The deferral alone, while all regions commit all the time | 50,000 users in ten regions | 1.02 to 1.03 | 205,000 to 167,000 |
+
+The commits once per epoch were **left out**: a token bucket of 8 flushes and one per 100 ms in `ProposalQueue`. Their own gain, during arrivals, was not measured,
+and their timing exposed the [open race](overload.md#races-that-the-new-timing-exposed) of `no-fault` 4100290 again.
 
 **The limits of 0.7 cores for controllers and 0.6 for gateways are missed.** What stands in the way:
 

@@ -10,4 +10,4 @@ and queues were bounded only by count. The missing rule: a node that is measurab
 **Tests.** `OverloadTest` for Raft, `OverloadMonitorTest`, `InputClassTest`, `GatewayTest.DropsUplinksFirstAndAnnouncesARecurringDelay`, the two `GatewayPathTest`s of overloaded peers,
 `TransportTest.OnlyMessagesBetweenReplicasBypassTheForwarder` and `BundleForwarder.DiscardsOnlyBulkDatagramsThatWaitedForIt`.
 
-**Cost.** During an overload and for up to 8 s after it, a failover takes up to 2 s longer, plus the wider spacing of the ranks. The failure of an overloaded gateway is noticed 0.4 s later. Raft's datagrams between machines are no longer bundled.
+**Cost.** During an overload and for about 3 s after it, a failover takes up to 0.6 s longer, plus the wider spacing of the ranks. The failure of an overloaded gateway is noticed 0.4 s later. Raft's datagrams between machines are no longer bundled.

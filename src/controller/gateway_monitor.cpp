@@ -63,7 +63,7 @@ bool GatewayMonitor::handle_response(GatewayId gateway, const wire::TimeResponse
 
 Duration GatewayMonitor::get_timeout_extension() const {
   return std::max(environment_.overload.get_extension(environment_.get_time()),
-                  std::min(environment_.replica.get_timeout_extension(), max_timeout_extension));
+                  environment_.replica.get_timeout_extension());
 }
 
 Duration GatewayMonitor::get_silence() const {

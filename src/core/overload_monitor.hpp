@@ -19,15 +19,17 @@ class OverloadMonitor {
   /// This many delays within `window` are an overload.
   static constexpr std::size_t min_delay_count = 3;
   static constexpr Duration window = 5s;
+  /// A node that has had no delay for this long is not overloaded, whatever preceded that.
+  static constexpr Duration recovery_duration = 2s;
+  /// A failure can follow any delays, so an extended failover must leave time for adoptions.
+  static constexpr Duration max_extension = 600ms;
   /// Outlasts the extended timeouts, so that they apply while the peer is silent.
-  static constexpr Duration announcement_lifetime = 3s;
-
-  OverloadMonitor() = default;
-  explicit OverloadMonitor(Duration max_extension) : max_extension_(max_extension) {}
+  static constexpr Duration announcement_lifetime = 2 * max_extension;
 
   /// Records that this node's work was `delay` late at `now`.
   void add_delay(Duration delay, Time now) {
     if (delay < min_delay) return;
+    recovery_time_ = now + recovery_duration;
     // All messages that waited during one stall are one delay.
     if (!delays_.empty() && now - delay < delays_.back().time) {
       delays_.back().duration = std::max(delays_.back().duration, delay);
@@ -39,7 +41,7 @@ class OverloadMonitor {
 
   /// Records the `get_own_extension` of a peer. The highest recent one applies.
   void add_announcement(Duration extension, Time now) {
-    extension = std::min(extension, max_extension_);
+    extension = std::min(extension, max_extension);
     if (extension < get_announced_extension(now)) return;
     announced_extension_ = extension;
     announcement_expiry_ = now + announcement_lifetime;
@@ -48,7 +50,7 @@ class OverloadMonitor {
   /// Returns 0 unless this node is overloaded. A node announces only this value, so that none
   /// circulates between peers.
   Duration get_own_extension(Time now) const {
-    if (delays_.size() < min_delay_count) return 0ms;
+    if (now >= recovery_time_) return 0ms;
     std::array<Duration, min_delay_count> longest{};
     for (const Delay& delay : delays_) {
       if (delay.time <= now - window || delay.duration <= longest.back()) continue;
@@ -56,7 +58,7 @@ class OverloadMonitor {
       std::ranges::sort(longest, std::greater());
     }
     return std::clamp<Duration>(delay_factor * longest.back() - usual_tolerance, 0ms,
-                                max_extension_);
+                                max_extension);
   }
   Duration get_announced_extension(Time now) const {
     return now < announcement_expiry_ ? announced_extension_ : 0ms;
@@ -76,8 +78,8 @@ class OverloadMonitor {
   /// About the delay that the timeouts tolerate without an extension.
   static constexpr Duration usual_tolerance = 300ms;
 
-  Duration max_extension_ = max_timeout_extension;
   std::vector<Delay> delays_;  ///< At most `window / min_delay` + 1, because they do not overlap.
+  Time recovery_time_ = Time::min();
   Duration announced_extension_{};
   Time announcement_expiry_ = Time::min();
 };

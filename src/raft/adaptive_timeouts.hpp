@@ -42,7 +42,7 @@ class AdaptiveTimeouts {
   bool has_just_stalled(Time now) const { return now < stall_recovery_end_; }
 
  private:
-  OverloadMonitor overload_{max_overload_extension};
+  OverloadMonitor overload_;
   std::optional<Time> last_step_time_;
   Time last_message_time_{};
   Time min_silence_end_ = infinite_time;

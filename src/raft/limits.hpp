@@ -33,8 +33,6 @@ inline constexpr Duration check_quorum_timeout = 400ms;
 inline constexpr Duration first_contact_grace = 600ms;
 /// A member runs at least this often, so that a longer gap measures a stall.
 inline constexpr Duration max_step_interval = 3 * heartbeat_interval / 2;
-/// Bounds the delay of a failover under overload.
-inline constexpr Duration max_overload_extension = 2s;
 inline constexpr Duration transfer_timeout = 1s;
 /// A member that takes longer to sync an entry can stop counting as a spare voter.
 inline constexpr Duration sync_check_interval = 1s;

@@ -26,23 +26,24 @@ TEST(OverloadMonitorTest, ExtensionFollowsTheThirdLongestRecentDelay) {
   EXPECT_EQ(monitor.get_extension(3s), 300ms);
   monitor.add_delay(800ms, 4s);
   EXPECT_EQ(monitor.get_extension(4s), 500ms);
+  EXPECT_EQ(monitor.get_extension(6s), 0ms);
+  monitor.add_delay(100ms, 6s);
   EXPECT_EQ(monitor.get_extension(6s), 300ms);
-  EXPECT_EQ(monitor.get_extension(7s), 0ms);
 }
 
 TEST(OverloadMonitorTest, StandingQueueIsAnOverload) {
   OverloadMonitor monitor;
   for (Time now = 0s; now <= 1s; now += 10ms) monitor.add_delay(400ms, now);
-  EXPECT_EQ(monitor.get_extension(1s), max_timeout_extension);
+  EXPECT_EQ(monitor.get_extension(1s), OverloadMonitor::max_extension);
 }
 
 TEST(OverloadMonitorTest, AnnouncementIsBoundedExpiresAndIsNotPassedOn) {
   OverloadMonitor monitor;
   monitor.add_announcement(1h, 0s);
-  monitor.add_announcement(0ms, 1s);
-  EXPECT_EQ(monitor.get_extension(2s), max_timeout_extension);
-  EXPECT_EQ(monitor.get_own_extension(2s), 0ms);
-  EXPECT_EQ(monitor.get_extension(3s), 0ms);
+  monitor.add_announcement(0ms, 500ms);
+  EXPECT_EQ(monitor.get_extension(1s), OverloadMonitor::max_extension);
+  EXPECT_EQ(monitor.get_own_extension(1s), 0ms);
+  EXPECT_EQ(monitor.get_extension(OverloadMonitor::announcement_lifetime), 0ms);
 }
 
 }  // namespace

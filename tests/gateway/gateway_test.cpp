@@ -230,7 +230,7 @@ TEST(GatewayTest, DropsUplinksFirstAndAnnouncesARecurringDelay) {
     extensions_ms.push_back(reply.time_response().timeout_extension_ms());
   }
   EXPECT_EQ(gateway->get_metrics().at("forwarded_messages_total"), 0);
-  EXPECT_EQ(extensions_ms, (std::vector<std::uint32_t>{0, 0, 1000}));
+  EXPECT_EQ(extensions_ms, (std::vector<std::uint32_t>{0, 0, 600}));
 }
 
 }  // namespace

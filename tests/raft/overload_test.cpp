@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "core/overload_monitor.hpp"
-#include "raft/limits.hpp"
 #include "raft/test_group.hpp"
 
 namespace skylease::raft {
@@ -45,7 +44,7 @@ TEST_P(OverloadTest, StarvedGroupKeepsItsLeaderAndFailsOverPromptlyAfterwards) {
   run_starved_group(group, 500ms, 30s);
   EXPECT_LE(group.get_election_count(), election_count + 1);
   EXPECT_GT(group.get_committed_count(), committed_count + 20);
-  group.run_for(OverloadMonitor::window + OverloadMonitor::announcement_lifetime);
+  group.run_for(OverloadMonitor::recovery_duration + OverloadMonitor::announcement_lifetime);
   expect_prompt_failover(group);
 }
 
@@ -54,7 +53,7 @@ TEST_P(OverloadTest, KilledLeaderOfAStarvedGroupIsReplaced) {
   run_starved_group(group, 500ms, 5s);
   group.get_member(group.find_leader().value()).kill_process();
   EXPECT_TRUE(group.run_until([&] { return group.find_leader().has_value(); },
-                              700ms + 2 * max_overload_extension));
+                              700ms + 2 * OverloadMonitor::max_extension));
 }
 
 TEST_P(OverloadTest, StarvedFollowerDoesNotDelayAFailover) {
@@ -72,6 +71,18 @@ TEST_P(OverloadTest, TwoPausesOfAllMembersDoNotDelayAFailover) {
   }
   EXPECT_EQ(group.get_election_count(), 0);
   expect_prompt_failover(group);
+}
+
+TEST_P(OverloadTest, FailoverRightAfterThreePausesLeavesTimeForAdoptions) {
+  for (int count = 0; count < 3; ++count) {
+    for (std::size_t index = 0; index < 5; ++index) group.get_member(index).pause_process();
+    group.run_for(600ms);
+    for (std::size_t index = 0; index < 5; ++index) group.get_member(index).resume_process();
+    group.run_for(300ms);
+  }
+  group.get_member(group.find_leader().value()).kill_process();
+  EXPECT_TRUE(group.run_until([&] { return group.find_leader().has_value(); },
+                              adoption_deadline - max_plan_latency));
 }
 
 TEST_P(OverloadTest, RecurringCongestionEndsTheElections) {
