@@ -44,6 +44,20 @@ The speed of two cores differed by up to 50%, so only large differences count.
 
 With the higher limit, nearly all long lags still began 60 or 70 ms into an epoch.
 
+### Saturated CPUs
+
+At 235af738, `zanthe-faults` kept its figures on 32 cores, where access nodes took 3.85 cores. On 10 cores beside two other runs it **failed**, with 7,569 lost epochs per million, against 400 at 040e38b on an idle machine.
+That commit had the first version of the spread, described below, and no limit on newcomers.
+
+`south-america-faults` then ran with both later changes on 2 cores, which were 93% busy, in two simultaneous pairs with swapped cores. All four runs are invalid by their lag, and have no violation.
+
+| Spread and the hosts' slices | Late maps | Epochs lost to missed maps; to withdrawn grants | Lag p99.9, ms | Admitted, thousands |
+|---|---|---|---|---|
+| Without | 1,676 and 2,279 | 128 and 77; 10 and 4 | 87 and 199 | 152 and 122 |
+| With | 681 and 956 | 28 and 0; 14 and 18 | 88 and 90 | 169 and 116 |
+
+They do no harm overall at this size, and do not make a saturated run valid.
+
 ### How far a node can move
 
 Each row forces every node without a contended beam to move, in the fault search's classes `single` and `no-fault`, which have full beams. Without a spread, about 1 in 200 of those fails.
