@@ -89,6 +89,8 @@ In `double-grant`, 10% of the long gaps is the host's own CPU time and 58% the r
 
 ### Turns
 
+[mass-recovery.md](mass-recovery.md) has the later rules for who requests turns, and when.
+
 After many nodes fail together, a host lists its idle users by beam in a `GroupRequest`. Each listed standby gets two *turns*, 4 epochs apart: one unit
 at CQI 1 for one epoch. One row of the map names up to 128 users and a first unit; the user at index i has that unit plus i. Turns take units that
 the map leaves free, and shares yield at most half of those outside floors. A turn changes no link, and is an ordinary grant with the origin `restore` in the history.

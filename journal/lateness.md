@@ -64,6 +64,8 @@ They lose none now that a host asks for a missing map after 14 ms.
 
 ### Lateness and congestion
 
+[mass-recovery.md](mass-recovery.md) has the later rules for nodes with many users.
+
 Lateness [must not cause work](../docs/design.md#cpu-shortage) that makes a host later, so timeouts exclude the host's own stalls. Links normally drop
 after 240 ms without maps. They are kept for 1.2 s if the node is often late, or if the host is *congested*: it was far behind, or many nodes
 were overdue together. Grants expire in either case. Users with units on a silent node recover at once, and the recoveries of idle users

@@ -219,6 +219,8 @@ Three restart tests had the old bound. They now use the horizon, which `GrantHor
 renewals, with and without stalls. `specs/leases.pml` and a mutation cover the shortening. The silence after a clock step is as long as before.
 A launcher waits 150 ms before its first nodes, because they can follow the previous release; no test covers that wait.
 
+The shortening was [undone](mass-recovery.md#the-grant-horizon) later.
+
 A confirmation from all terminal hosts could end the silence sooner. It was not built: with 80 ms relays, the first plan
 arrives about 0.6 s after the restart anyway.
 

@@ -16,6 +16,6 @@ No setting cost a user more than two epochs, not even one of 202,191 users. Real
 Of the 2,765, 2,557 follow the two cuts of a satellite, and 208 two kills. All but ten lose three or four epochs. In the sampled cuts, terminals
 end the link 304 or 360 ms after the fault, although they hold standbys, so detection alone exceeds two epochs.
 
-**Not fixed, and no fix was tried.** [Withholding the beacon](../beacons.md) would save one epoch.
+**Not fixed.** [Withholding the beacon](../mass-recovery.md#detecting-cuts-earlier) left no late user after simulated cuts of busy nodes, but is not merged.
 
 **Test.** `test_storms_leave_no_late_users`, expected to fail.
