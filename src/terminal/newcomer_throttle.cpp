@@ -13,8 +13,10 @@ namespace {
 /// A request waits this long for a window that is still growing, and this long under overload.
 constexpr Duration max_queue_wait = 2s;
 constexpr Duration max_overload_wait = 500ms;
+/// This includes the wait of a permitted request for its transmission.
+constexpr Duration max_unsent_wait = max_queue_wait + 3 * epoch_duration;
 // A sent request becomes overdue, and that transmission is lost as in the assertion of timing.hpp.
-static_assert(max_queue_wait + epoch_duration - max_counted_queue_wait + overdue_request_age +
+static_assert(max_unsent_wait - max_counted_queue_wait + overdue_request_age +
                   2 * max_request_period + min_receipt_timeout + downlink_timeout + max_round_trip +
                   max_reorder_delay <
               answer_deadline);
@@ -71,6 +73,13 @@ bool NewcomerThrottle::try_permit_request(Terminal& terminal) {
   }
   region.queues[request_class].push_back({terminal.user, clock_.get_time()});
   return false;
+}
+
+bool NewcomerThrottle::try_refuse_late_request(Terminal& terminal) {
+  if (clock_.get_time() < terminal.admission.first_transmission + max_unsent_wait) return false;
+  admissions_.refuse_queued_request(terminal);
+  ++refusal_count_;
+  return true;
 }
 
 void NewcomerThrottle::permit_request(Terminal& terminal, RegionState& region,

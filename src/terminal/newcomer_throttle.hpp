@@ -35,6 +35,9 @@ class NewcomerThrottle {
 
   /// Returns true if the due request of the newcomer `terminal` may be sent, and else queues it.
   bool try_permit_request(Terminal& terminal);
+  /// Call it before the permitted request of a newcomer is sent. Returns true after refusing it,
+  /// because a backlog of this host has left too little time for the region's answer.
+  bool try_refuse_late_request(Terminal& terminal);
   /// A batch to `region` had its receipt after `delay`.
   void add_receipt_delay(RegionId region, Duration delay) {
     get_region(region).meter.add_receipt_delay(delay);

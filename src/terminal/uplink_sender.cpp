@@ -168,12 +168,13 @@ void UplinkSender::enqueue_repeats() {
 void UplinkSender::update_newcomers() {
   const auto [permitted_users, refused_users] = newcomers_.handle_timer();
   for (const UserId user : permitted_users) schedule_transmission(terminals_.get_terminal(user));
-  for (const UserId user : refused_users) {
-    Terminal& terminal = terminals_.get_terminal(user);
-    // The rounding lets many users share an entry of `repeats_`.
-    schedule_repeat(terminal, get_next_multiple(terminal.admission.next_transmission,
-                                                TimerWheel::tick_duration));
-  }
+  for (const UserId user : refused_users) schedule_retry(terminals_.get_terminal(user));
+}
+
+// The rounding lets many users share an entry of `repeats_`.
+void UplinkSender::schedule_retry(Terminal& terminal) {
+  schedule_repeat(
+      terminal, get_next_multiple(terminal.admission.next_transmission, TimerWheel::tick_duration));
 }
 
 Time UplinkSender::get_next_timer() const {
@@ -271,6 +272,11 @@ void UplinkSender::append_terminal(Terminal& terminal) {
       terminal.is_active() && epoch > std::max<Epoch>(clock_.get_current_epoch(), 0))
     return reviews_.schedule_review(terminal.user, get_epoch_start(epoch));
   std::optional<AccessNodeId> node = router_.select_node(terminal);
+  if (terminal.is_newcomer()) {
+    // Time without a signal does not count for the answer's deadline.
+    if (!node) terminal.admission.first_transmission = clock_.get_time();
+    if (newcomers_.try_refuse_late_request(terminal)) return schedule_retry(terminal);
+  }
   if (!node) {
     forward_uncovered_move(terminal, reporter_, managed_admissions_, clock_.get_time(),
                            last_batch_id_);

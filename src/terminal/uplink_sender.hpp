@@ -119,6 +119,8 @@ class UplinkSender {
   void enqueue_terminal(Terminal& terminal, RowClass row_class, Priority priority);
   void postpone_repeat(Terminal& terminal, Duration request_backlog);
   Time choose_repeat_time(const AdmissionState& admission) const;
+  /// Call it after a refusal with `overloaded`.
+  void schedule_retry(Terminal& terminal);
   void enqueue_repeats();
   bool flush_queues(std::initializer_list<RowClass> row_classes);
   void send_slice();

@@ -200,6 +200,26 @@ TEST_F(NewcomerThrottleTest, MinimumsPrecedeBestEffortThatHasWaitedLonger) {
   EXPECT_TRUE(group.get_terminal(UserId{user_count - 1}).is_admitted());
 }
 
+TEST_F(NewcomerThrottleTest, PermittedRequestIsRefusedIfAStallLeavesNoTimeForItsAnswer) {
+  request_admissions(0, 1);
+  context.now += 4s;
+  run_until(context.now + 100ms);
+  EXPECT_EQ(requests.size(), 0);
+  EXPECT_TRUE(group.get_terminal(user).is_refused());
+  run_until(context.now + 2100ms);
+  EXPECT_FALSE(requests.empty());
+}
+
+TEST_F(NewcomerThrottleTest, WaitForASignalCausesNoRefusal) {
+  radio.cqis.fill(0);
+  request_admissions(0, 1);
+  run_for(10s);
+  radio.cqis.fill(granted_cqi);
+  run_for(1s);
+  EXPECT_EQ(get_metric("admitted_users"), 1);
+  EXPECT_EQ(get_metric("overload_refusals_total"), 0);
+}
+
 TEST_F(NewcomerThrottleTest, ReleaseEndsTheWait) {
   request_admissions(0, 2000);
   group.release_admission(UserId{1999});
