@@ -114,6 +114,7 @@ requests without a review, and has four queues of reviews:
 
 ### Newcomers
 
+Terminal hosts [throttle newcomers](newcomer-throttle.md), so the rest of this section concerns the requests within their windows, and customers.
 A leader evaluates no new user while a planning step with a deadline has waited 0.3 s, or a routine one 2 s. The request gets
 [`commit_timeout`](overdue-requests.md#overdue-requests) meanwhile. After 7 s it is refused with `no_capacity`, which `overload_refusals_total`
 counts, and the terminal asks again in 5 to 20 s. Releases, transfers and changes of terms do not wait.

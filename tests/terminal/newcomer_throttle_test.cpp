@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "terminal/group_fixture.hpp"
@@ -85,6 +87,16 @@ TEST_F(NewcomerThrottleTest, IdleClusterAdmitsABurstWithoutARefusalOrARepeat) {
   EXPECT_EQ(get_metric("admitted_users"), user_count);
   EXPECT_EQ(get_metric("overload_refusals_total"), 0);
   EXPECT_EQ(requests.size(), user_count);
+}
+
+/// The window grows once per decision time, which is too slow here.
+TEST_F(NewcomerThrottleTest, KnownIssueLongRoundTripRefusesAPartOfABurst) {
+  receipt_delay = 160ms;
+  decision_time = 500ms;
+  request_admissions(0, user_count);
+  run_for(7s);
+  EXPECT_EQ(get_metric("admitted_users"), user_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_metric("overload_refusals_total"), 0), "refusals");
 }
 
 TEST_F(NewcomerThrottleTest, IdleClusterAdmitsABurstOfMinimumsWithoutARefusal) {
