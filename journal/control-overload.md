@@ -45,6 +45,9 @@ They precede the flow control of requests, and the rules were measured only toge
 | Extensions, order and expiry | 20 | 490,971 | 734,226 | 246 | 105,555 |
 | Also fewer probes and commits, two runs | 15; 13 | 385,933; 500,000 | 702,369; not read | 307; not read | 182,029; 80 |
 
+With the final limits and the flow control of requests, two runs had 24 and 27 leaderships and 100% availability, but admitted only 85,888 and 25,970 users. They had 276 and 32 `unadopted_claim`, and the second,
+beside other processes, 1,192 `unanswered_request` and 56 `displaced_minimum`. The controllers' CPU stayed saturated at that size, so the fixed cost of 95 processes keeps the throttle closed.
+
 The remaining elections come mostly in the first seconds, before a third delay. In virtual time, the failover of a healthy group is unchanged: ready after 523 ms in the median and 616 ms at most, over 500 kills.
 Thirteen kills of real leaders took at most 557 ms. One kill on saturated CPUs took 1,053 ms; that was not traced.
 
@@ -61,7 +64,7 @@ In `zanthe-faults`, a leader woke 430 times per second and a follower 100 times.
 | Idle heartbeats, their acknowledgements and probe replies are [deferrable](node-cost.md#deferrable-messages). This run also committed a steady stream only once per epoch | 2,000 users in ten regions | 0.81 to 0.66; gateways 0.23 to 0.21 | Of all: 220,000 to 134,000 |
 | The deferral alone, while all regions commit all the time | 50,000 users in ten regions | 1.02 to 1.03 | 205,000 to 167,000 |
 
-The commits once per epoch were **left out**: a token bucket of 8 flushes and one per 100 ms in `ProposalQueue`. Their own gain, during arrivals, was not measured,
+The commits once per epoch were **left out**: a token bucket of 8 flushes and one per 100 ms in `ProposalQueue`. On the saturated CPU they admitted 27,288 users against 25,970 in a simultaneous run,
 and their timing exposed the [open race](overload.md#races-that-the-new-timing-exposed) of `no-fault` 4100290 again.
 
 **The limits of 0.7 cores for controllers and 0.6 for gateways are missed.** What stands in the way:
@@ -74,3 +77,6 @@ and their timing exposed the [open race](overload.md#races-that-the-new-timing-e
 
 One thread still reads a hot region's leases. `known_failures/slow_successor_in_a_hot_region.toml` shows it with 150,000 users and 3.5% of a core; with 5%, one of three seeds fails.
 In the trace of twice that size, connecting the nodes takes about 1.5 s, because the leader's ticks and the lease reports share that thread.
+
+Moving customers during automatic splits still causes `slow_restore`: 277 in one run with 25,000 customers and 19 regions on 6 cores, which was invalid by a lag of 123 ms. It had no election. In the one traced case,
+the terminal host noticed the move 1.8 s late. The registry probably returns to 2,000 moves per second too soon after a host's overload; a slower return was not tested.
