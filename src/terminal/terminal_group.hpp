@@ -78,6 +78,8 @@ class TerminalGroup : public Node {
   std::vector<HeldLink> get_links(UserId user) const;
   /// Makes the terminal observe its radio again, before its last observation expires.
   void request_review(UserId user) { begin_update(user); }
+  /// Makes the terminal ask for one working grant, as after the loss of a link.
+  void request_recovery(UserId user) { recoveries_.request_recovery(begin_update(user)); }
   const Terminal& get_terminal(UserId user) const { return terminals_.get_terminal(user); }
   /// A hint that calls for `user` follow.
   void prefetch_user(UserId user) const { terminals_.prefetch_terminal(user); }

@@ -5,6 +5,7 @@
 
 #include "core/errors.hpp"
 #include "core/hash_tables.hpp"
+#include "core/timing.hpp"
 #include "customer/decisions.hpp"
 #include "customer/positions.hpp"
 #include "customer/transitions.hpp"
@@ -25,6 +26,8 @@ constexpr std::size_t max_free_attempts_per_call = 2048;
 constexpr std::size_t min_trim_terminal_count = 1024;
 /// A move that arrives later than this after its commit can have waited out a takeover.
 constexpr Epoch max_feed_delay_epochs = 5;
+/// A link that a move has dropped must be restored within this, after the move's arrival.
+constexpr Epoch move_restore_epochs = max_feed_delay_epochs + restore_deadline / epoch_duration;
 
 /// Returns the point at which the radio has `position`.
 Vec3 round_position(const wire::TerminalPosition& position) {
@@ -114,6 +117,7 @@ void ExternalTerminals::cache_row(Customer row) {
 }
 
 void ExternalTerminals::start_terminals(Time process_start, bool is_takeover) {
+  if (is_takeover) takeover_epoch_ = get_epoch(context_.get_time());
   std::vector<UserId> users;
   visit_rows([&](Customer row) {
     const auto user = to_id<UserId>(row.user());
@@ -146,6 +150,7 @@ void ExternalTerminals::start_terminals(Time process_start, bool is_takeover) {
       overdue_queue_.emplace_front(context_.get_time(), user);
     }
     apply_admission(row);
+    recover_move_near_takeover(row);
     if (has_journey(row)) schedule_journey(row);
   }
 }
@@ -189,7 +194,14 @@ void ExternalTerminals::apply_row(Customer row) {
   store_row(row);
   apply_release(row);
   apply_admission(row);
+  if (previous && previous->entry_epoch() != row.entry_epoch()) recover_move_near_takeover(row);
   if (has_journey(row)) schedule_journey(row);
+}
+
+void ExternalTerminals::recover_move_near_takeover(const Customer& row) {
+  if (takeover_epoch_ && customer::is_admitted(row) && row.has_moved() &&
+      std::abs(row.entry_epoch() - *takeover_epoch_) <= move_restore_epochs)
+    terminals_.request_recovery(to_id<UserId>(row.user()));
 }
 
 bool ExternalTerminals::has_started_request(const terminal::Terminal& state) const {

@@ -79,6 +79,9 @@ class ExternalTerminals {
   /// move delays it, so moves in every epoch cannot starve it.
   bool has_started_request(const terminal::Terminal& state) const;
   void track_move(const wire::Customer& previous, wire::Customer& row);
+  /// Starts a recovery if `row` entered a tile or cell shortly before or after the takeover. That
+  /// can drop a link of the previous instance, which this instance does not know.
+  void recover_move_near_takeover(const wire::Customer& row);
   /// Makes a cached row current, as if this instance had served it since its last change.
   void resume_journey(wire::Customer& row, bool is_takeover);
   /// Call after the radio has got the position of `row`. Also announces a step into another tile.
@@ -98,6 +101,7 @@ class ExternalTerminals {
   terminal::TerminalGroup& terminals_;
   CustomerCache& cache_;
   NodeContext& context_;
+  std::optional<Epoch> takeover_epoch_;
   boost::unordered_flat_map<UserId, Time> overdue_times_;  ///< Of those that await a decision.
   std::map<UserId, LateEntry> late_entries_;
   std::deque<std::pair<Time, UserId>> overdue_queue_;

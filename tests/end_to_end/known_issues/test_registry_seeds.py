@@ -7,7 +7,6 @@ import pytest
 from expected_failure import assert_promise, mark_known_issue
 
 SEEDS = {
-    "slow-restore-at-a-takeover": ("FailedMachines", 7000090),
     "displacement-at-a-takeover": ("FailedMachines", 7000294),
     "admitted-customer-shows-as-requesting": ("OverlappingFaults", 7000045),
     "requesting-with-a-later-generation": ("OverlappingFaults", 7000381),
