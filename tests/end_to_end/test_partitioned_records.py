@@ -1,5 +1,6 @@
 """The service records of a machine that the network cuts off, and after its return."""
 
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -7,9 +8,10 @@ from customer_cluster import (
     ONE_CUSTOMER_HOST, admit_customers, connect_client, create_customers, request_json,
     start_machines, wait_for_more_service,
 )
+from lasting_cluster import SUBNET, make_joining_host, open_machines, write_scenario
 from machine_network import MachineNetwork
 from process_cluster import wait_until
-from ring_cluster import run_for
+from ring_cluster import NO_SPLITS, run_for, wait_for_registry
 from test_takeover import MIN_RATE_BPS, wait_for_instance
 
 MAX_PENDING_S = 35  # The age up to which served time may be missing from a record.
@@ -56,3 +58,22 @@ def test_outdated_usage_is_marked_or_refused(partition):
 def test_recorded_bytes_do_not_exceed_the_demand(partition):
     assert max(partition.byte_counts) <= partition.max_byte_count, (
         f"{partition.byte_counts} bytes of at most {partition.max_byte_count:.0f}")
+
+
+def test_records_are_current_without_a_retired_machine(program, tmp_path):
+    hosts = f'hosts = [{{ name = "a", address = "{SUBNET}.12" }}]\n'
+    scenario = write_scenario(tmp_path, NO_SPLITS + hosts)
+    with open_machines(program, tmp_path, scenario, ["a"], time.time() + 3) as machines:
+        first = machines["a"]
+        first.start_cluster()
+        admit_customers(connect_client(first), 1, fleet="ships")
+        with make_joining_host(first, zone="b") as joined:
+            joined.start_cluster()
+            wait_for_registry(first)
+            first.run_command("retire-host", "d")
+        # A restarted launcher has no earlier exchange that would have to expire.
+        first.run_command("down")
+        first.start_cluster()
+        client = connect_client(first)
+        wait_until(lambda: request_json(client, "GET", "/v1/fleets/ships/usage")[1].get("is_stale")
+                   is False)

@@ -123,8 +123,12 @@ void LauncherBase::open_control(const StateDirectory* state) {
         state->get_last_time() > 0us ? state->read_last_running_time(clock_.get_time()) : 0us;
   }
   std::function<UsagePeers()> list_peers = [this] {
-    UsagePeers peers{setup_.host->launcher_endpoints, setup_.keys.list_run_keys()};
-    peers.endpoints.erase(peers.endpoints.begin() + setup_.host->host_index);
+    UsagePeers peers{{}, setup_.keys.list_run_keys()};
+    // An unused machine can have stopped for good. While it runs, it calls the others.
+    for (std::uint32_t index = 0; index < setup_.host->launcher_endpoints.size(); ++index) {
+      if (index != setup_.host->host_index && !is_host_unused(deployment_, index))
+        peers.endpoints.push_back(setup_.host->launcher_endpoints[index]);
+    }
     return peers;
   };
   usage_ = std::make_unique<UsageService>(control_, directory_.get_root(), stop_time,

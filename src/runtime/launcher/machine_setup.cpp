@@ -272,6 +272,14 @@ KeyRing set_up_keys(const LaunchOptions& options, const ClusterDirectory& direct
 
 }  // namespace
 
+bool is_host_unused(const Deployment& deployment, std::uint32_t host_index) {
+  const auto is_own_node = [&](NodeAddress node) {
+    return node.role != Role::api_agent && deployment.get_host_index(node) == host_index;
+  };
+  return deployment.is_optional({Role::api_agent, host_index}) &&
+         std::ranges::none_of(deployment.nodes, is_own_node);
+}
+
 std::vector<Endpoint> list_launcher_endpoints(
     std::span<const HostSpec> hosts, std::uint16_t base_port,
     const std::function<bool(const HostSpec&)>& is_optional) {

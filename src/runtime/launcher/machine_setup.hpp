@@ -39,6 +39,8 @@ struct MachineSetup {
 std::vector<Endpoint> list_launcher_endpoints(
     std::span<const HostSpec> hosts, std::uint16_t base_port,
     const std::function<bool(const HostSpec&)>& is_optional);
+/// Whether the machine is retired, and has no node besides its API agent.
+bool is_host_unused(const Deployment& deployment, std::uint32_t host_index);
 /// Throws InputError unless the address of `host` resolves on this machine.
 void check_host_address(const HostSpec& host);
 

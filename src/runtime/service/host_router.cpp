@@ -29,15 +29,10 @@ Json HostRouter::list_hosts() const {
   if (!setup_.host) return Json::array({{{"name", ""}, {"is_local", true}}});
   Json hosts = Json::array();
   for (std::uint32_t index = 0; const HostSpec& host : deployment_.scenario.hosts) {
-    const auto is_own_node = [&](NodeAddress node) {
-      return node.role != Role::api_agent && deployment_.get_host_index(node) == index;
-    };
-    const bool is_retired = deployment_.is_optional({Role::api_agent, index});
-    hosts.push_back(
-        {{"name", host.name},
-         {"is_local", index == setup_.host->host_index},
-         {"is_retired", is_retired},
-         {"is_unused", is_retired && std::ranges::none_of(deployment_.nodes, is_own_node)}});
+    hosts.push_back({{"name", host.name},
+                     {"is_local", index == setup_.host->host_index},
+                     {"is_retired", deployment_.is_optional({Role::api_agent, index})},
+                     {"is_unused", is_host_unused(deployment_, index)}});
     ++index;
   }
   return hosts;
