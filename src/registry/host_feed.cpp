@@ -243,7 +243,9 @@ void HostFeed::answer_poll(TerminalHostId id, Host& host, Time now) {
     page.set_started_assignment(host.sent_started_assignment = get_started_assignment(id));
     const Duration silence =
         get_instance_status(get_assigned_address(id, page.started_assignment())).silence;
-    if (silence >= instance_silence_timeout) page.set_failure_age_ms(silence / 1ms);
+    // An instance that runs is silent too, for as long as the registry holds its poll.
+    if (silence >= instance_silence_timeout)
+      page.set_failure_age_ms((silence - customer::max_poll_wait) / 1ms);
   }
   host.has_complete_page = page.is_complete();
   pusher_.handle_page(host.ticket->caller,

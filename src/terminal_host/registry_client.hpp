@@ -33,7 +33,7 @@ class RegistryClient {
   bool has_caught_up() const { return has_caught_up_; }
   /// True while the registry sends rows, or is about to.
   bool is_receiving_rows() const { return registry_.has_leader() && !awaits_import_; }
-  /// By the last page: for how long the serving instance has been silent, if it has failed.
+  /// By the last page: for how long the serving instance's poll is overdue, if it has failed.
   Duration get_failure_age() const { return failure_age_; }
   /// Stops an import, which would lose the terminals of the damaged log.
   void report_damaged_cache() { is_cache_damaged_ = true; }

@@ -541,6 +541,32 @@ TEST_P(UsageOfRestartedRegistryTest, UncollectedChangesSurviveInSnapshots) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UsageOfRestartedRegistryTest, testing::Values(0));
 
+class UsageOfKilledInstanceTest : public UsageSearchTest {};
+
+TEST_P(UsageOfKilledInstanceTest, DowntimeStartsNoEarlierThanTheKill) {
+  customer_count = 8;
+  create_customers();
+  const TerminalHostId host = get_network().get_terminal_host(to_id<UserId>(users.front()));
+  // These fall at different offsets from the instances' polls.
+  for (const Time kill_time : {4530ms, 8530ms, 12'630ms, 16'730ms}) {
+    cluster.run_until(kill_time);
+    const auto instances = cluster.list_serving_instances(host);
+    cluster.inject_fault({.action = FaultAction::kill, .duration = 2500ms},
+                         {instances.begin(), instances.end()});
+    cluster.run_until(kill_time + 2400ms);
+    for (int count = 0; count < 2; ++count) collect_records(/*is_final=*/true);
+    usage::Records tenures = store.read_host_records(host);
+    std::erase_if(tenures,
+                  [](const auto& record) { return record.kind() != wire::UsageRecord::TENURE; });
+    ASSERT_FALSE(tenures.empty());
+    const Epoch start_epoch =
+        std::ranges::max(tenures, {}, &wire::UsageRecord::assignment).start_epoch();
+    EXPECT_THAT(start_epoch - get_epoch(kill_time), testing::AnyOf(0, 1, 2));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UsageOfKilledInstanceTest, testing::Values(3));
+
 class UsageUnderOneSatelliteTest : public UsageSearchTest {};
 
 // Each fault hits most customers, and can count one epoch too many. See journal/service-records.md.
