@@ -25,9 +25,11 @@ Epoch find_downtime_start(const UsageRecord& downtime, const Records& records,
       start = std::max(start, uptime.end_epoch() + max_uptime_lag_epochs);
   }
   if (start == downtime.start_epoch() && start > 0) return start;
+  // The instance's process can start before the restored registry has a leader.
+  const Epoch report_epoch =
+      std::max(downtime.end_epoch(), downtime.reported_epoch() + max_stop_time_error_epochs);
   for (const UsageRecord& recovery : recoveries) {
-    if (recovery.start_epoch() < downtime.end_epoch())
-      start = std::max(start, recovery.start_epoch());
+    if (recovery.start_epoch() < report_epoch) start = std::max(start, recovery.start_epoch());
   }
   return start;
 }

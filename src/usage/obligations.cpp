@@ -219,15 +219,29 @@ class ObligationTracker {
         return set_obligation(event.epoch,
                               record.has_minimum() ? Obligation::owed : Obligation::released);
       case Event::Kind::recovery:
-        if (!is_discarded(last_change_, record)) return;
-        last_change_ = nullptr;
-        if (const UsageRecord* const service = find_service(services_, event.epoch))
-          return start_service(event.epoch, *service);
-        return end_obligation(event.epoch);
+        if (is_discarded(last_change_, record)) discard_last_change(event.epoch);
+        return;
       case Event::Kind::service_start:
         return start_service(event.epoch, record);
       case Event::Kind::service_end:
         if (periods_.back().value == Obligation::owed) end_service(event);
+    }
+  }
+
+  /// From `epoch` on, the adjacent services decide, as for a terminal without changes.
+  void discard_last_change(Epoch epoch) {
+    last_change_ = nullptr;
+    if (const UsageRecord* const service = find_service(services_, epoch))
+      return start_service(epoch, *service);
+    const auto next = std::ranges::upper_bound(services_, epoch, {}, &UsageRecord::start_epoch);
+    const UsageRecord* const next_service = next == services_.end() ? nullptr : *next;
+    if (next != services_.begin() && next[-1]->has_minimum()) {
+      set_obligation(epoch, Obligation::owed);
+      end_service({epoch, Event::Kind::service_end, next[-1], next_service});
+    } else if (next_service && next_service->had_minimum_before()) {
+      set_obligation(epoch, Obligation::owed);
+    } else {
+      end_obligation(epoch);
     }
   }
 

@@ -1,11 +1,13 @@
 """A downtime counts for what the committed admissions, releases and changes of fleet owe."""
 
+import concurrent.futures
 import shutil
 import time
 from types import SimpleNamespace
 
 import pytest
 from customer_cluster import admit_customers, connect_client, sum_owed_s, wait_for_more_service
+from lasting_cluster import Cluster
 from ring_cluster import start_ring
 
 DOWNTIME_S = 10
@@ -86,3 +88,25 @@ def test_downtime_of_a_replaced_machine_is_an_outage(serving_hosts):
     edge.start_cluster()
     totals = wait_for_more_service(client, user).totals
     assert totals.outage_s_by_cause.get("platform_down", 0) >= TOLERANCE_S, totals
+
+
+def test_service_after_a_restored_backup_is_no_outage(serving_hosts, tmp_path):
+    client = connect_client(serving_hosts["a"])
+    [user] = admit_customers(client, 1)
+    wait_for_more_service(client, user)
+    serving_hosts["a"].run_command("backup", "--output", tmp_path / "backup")
+    time.sleep(DOWNTIME_S)
+    loss_time_s = time.monotonic()
+    for host in serving_hosts.values():
+        host.kill_launcher()
+        shutil.rmtree(host.directory)
+    for name, host in serving_hosts.items():
+        option = "--replace-host" if name == "edge" else "--host"
+        host.run_command("restore", tmp_path / "backup", option, name)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        list(executor.map(Cluster.start_cluster, serving_hosts.values()))
+    downtime_s = time.monotonic() - loss_time_s
+    client = connect_client(serving_hosts["a"])
+    wait_for_more_service(client, user)
+    totals = wait_for_more_service(client, user).totals
+    assert totals.outage_s <= downtime_s + TOLERANCE_S and totals.unknown_s >= DOWNTIME_S, totals

@@ -261,6 +261,15 @@ TEST_F(UsageTest, RecoveryEndsTheEffectOfADiscardedChange) {
             (std::array<Epoch, 3>{300, 0, 0}));
 }
 
+TEST_F(UsageTest, RecoveryDuringADowntimeKeepsTheMinimumThatTheHostResumes) {
+  store->add_records(1, {make_change(0, 1, false, true), add_row(make_service({0, 100}), 1),
+                         make_host_record(UsageRecord::RECOVERY, {300, 300}, 30'000'000)});
+  EXPECT_EQ(count_epochs(read_usage(*store, 800)), (std::array<Epoch, 3>{100, 0, 700}));
+  store->add_records(1, {make_host_record(UsageRecord::DOWNTIME, {100, 900}, 0),
+                         add_row(make_service({900, 1000}), 1)});
+  EXPECT_EQ(count_epochs(read_usage(*store, 1000)), (std::array<Epoch, 3>{200, 800, 0}));
+}
+
 TEST_F(UsageTest, BytesOfTwoInstancesInOneEpochCountOnce) {
   UsageRecord isolated = make_service({0, 500});
   isolated.set_downlink_rate_sum_bps(80 * 1400);
@@ -285,6 +294,17 @@ TEST_F(UsageTest, ReplacedMachineWasDownSinceItsLastUptimeUnlessABackupWasRestor
   recovery.set_revision(1);
   store->add_records(1, {recovery});
   EXPECT_EQ(count_epochs(read_usage(*store, 1000)), (std::array<Epoch, 3>{200, 100, 700}));
+}
+
+TEST_F(UsageTest, TimeSinceABackupIsUnknownIfAReplacedHostStartsBeforeTheRestoredRegistry) {
+  UsageRecord downtime = make_host_record(UsageRecord::DOWNTIME, {-900, 900}, 0);
+  downtime.set_reported_epoch(950);
+  UsageRecord recovery = make_host_record(UsageRecord::RECOVERY, {940, 940}, 94'000'000);
+  recovery.set_revision(1);
+  store->add_records(1, {make_change(0, 1, false, true), add_row(make_service({0, 100}), 1),
+                         make_host_record(UsageRecord::UPTIME, {0, 150}, 0), downtime, recovery,
+                         add_row(make_service({950, 1000}), 1)});
+  EXPECT_EQ(count_epochs(read_usage(*store, 1000)), (std::array<Epoch, 3>{150, 0, 850}));
 }
 
 TEST_F(UsageTest, ExpiryKeepsTheDowntimeAndTheAssignmentOfRetainedDays) {

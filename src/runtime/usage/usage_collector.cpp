@@ -7,7 +7,7 @@ constexpr Duration query_timeout = 1s;
 /// Bounds how long the backlog of one node delays the records of the others.
 constexpr Duration max_round_duration = 3s;
 
-wire::UsageRecord make_downtime(NodeAddress instance, Time start, Epoch end_epoch) {
+wire::UsageRecord make_downtime(NodeAddress instance, Time start, Epoch end_epoch, Time now) {
   wire::UsageRecord record;
   record.set_kind(wire::UsageRecord::DOWNTIME);
   record.set_subject(to_index(get_host_id(instance)));
@@ -15,6 +15,7 @@ wire::UsageRecord make_downtime(NodeAddress instance, Time start, Epoch end_epoc
   // The start is a part of the key, so an unknown one must differ for each process.
   record.set_start_epoch(start > Time::zero() ? get_epoch(start) : -end_epoch);
   record.set_end_epoch(end_epoch);
+  record.set_reported_epoch(get_epoch(now));
   return record;
 }
 
@@ -82,7 +83,8 @@ void UsageCollector::collect_batches(bool is_final, Duration timeout,
     if (!answer || !batch.ParseFromString(answer->host().usage()) || batch.number() == 0) continue;
     if (host.stop_time && batch.has_customers() &&
         get_epoch(*host.stop_time) < batch.process_start_epoch())
-      records.push_back(make_downtime(nodes[index], *host.stop_time, batch.process_start_epoch()));
+      records.push_back(make_downtime(nodes[index], *host.stop_time, batch.process_start_epoch(),
+                                      control_->get_time()));
     std::ranges::move(*batch.mutable_records(), std::back_inserter(records));
     // A host with an empty disk learns of its customers later.
     answered_hosts[nodes[index]] = {batch.number(),
