@@ -257,7 +257,9 @@ class ObligationTracker {
   void end_service(const Event& event) {
     const UsageRecord& service = *event.record;
     if (service.has_ended_minimum() && service.end_epoch() < find_end_of_duty(service)) {
-      if (!is_admission_committed() || service.end_generation() >= last_change_->generation())
+      // An earlier program states no generation, and its registry writes no change for this end.
+      if (!is_admission_committed() || service.end_generation() == 0 ||
+          service.end_generation() >= last_change_->generation())
         end_obligation(event.epoch);
       return;
     }

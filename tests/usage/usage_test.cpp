@@ -270,6 +270,13 @@ TEST_F(UsageTest, RecoveryDuringADowntimeKeepsTheMinimumThatTheHostResumes) {
   EXPECT_EQ(count_epochs(read_usage(*store, 1000)), (std::array<Epoch, 3>{200, 800, 0}));
 }
 
+TEST_F(UsageTest, EndWithoutAGenerationEndsACommittedMinimum) {
+  UsageRecord service = make_service({0, 100});
+  service.set_has_ended_minimum(true);
+  store->add_records(1, {make_change(0, 1, false, true), service});
+  EXPECT_EQ(count_epochs(read_usage(*store, 800)), (std::array<Epoch, 3>{100, 0, 0}));
+}
+
 TEST_F(UsageTest, BytesOfTwoInstancesInOneEpochCountOnce) {
   UsageRecord isolated = make_service({0, 500});
   isolated.set_downlink_rate_sum_bps(80 * 1400);
