@@ -107,6 +107,8 @@ void reassign_state(const std::string& host_name, wire::ServiceState& state) {
   state.clear_drained_node_keys();
   state.clear_is_restored();
   state.clear_min_term();
+  // That time is of another machine, and would count as the start of this one's downtime.
+  state.clear_last_time_us();
 }
 
 Term get_term_bound(Time now) { return (now + startup_duration + 1s).count(); }

@@ -45,7 +45,6 @@ UtcTime store_cluster_files(const LaunchOptions& options, const Json& files, boo
   if (!state.ParseFromString(decode_file(state_name)) || state.version() > state_version)
     throw InputError(fmt::format("the cluster's state format is newer than {}", state_version));
   reassign_state(name, state);
-  state.clear_last_time_us();
 
   const ClusterDirectory directory(options.output_directory);
   create_state_layout(directory, scenario);
