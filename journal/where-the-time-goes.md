@@ -247,6 +247,6 @@ The 100 regions had 146 leaderships, 27 of them handovers. The earlier run also 
 | `unanswered_request`, from 0.3 s | The request window sent the request 4.2 s after the arrival, without a refusal before, and its answer took 0.9 s |
 | `displaced_minimum`, from 12.3 s | The primary's maps are late, so the terminal promotes its copy. The standby withdraws that floor after one epoch, on a nearly empty beam, and a new claim follows an epoch later. Two users show this sequence |
 | `unadopted_claim`, from 19.3 s | Five regions at once. The one claim that was read was adopted after 2.3 s, in term 1. The cause is not traced |
-| `unserved_minimum` and `slow_restore`, from 25 s | All ten examples are ships of one host, whose machine lost 55% of its CPU time. Its 11,258 minimums are scattered over an ocean, so it got 4,200 datagrams per epoch, and had 793,483 late maps: two thirds of the cluster's |
+| `unserved_minimum` and `slow_restore`, from 25 s | All ten examples are users of one host, whose machine lost 55% of its CPU time. Its 11,258 minimums are clinics all over the world and ships, so it got 4,200 datagrams per epoch, and had 793,483 late maps: two thirds of the cluster's |
 
-**The slowest machine sets the result.** The throttle protected one of the two slow host machines, by refusing 96% of its users. On the other it could not: the ships were admitted while the machine was still fast enough, and a host's cost follows the access nodes that it hears, not its users.
+**The slowest machine sets the result.** The throttle protected one of the two slow host machines, by refusing 96% of its users. On the other it could not: that host's minimums were admitted while the machine was still fast enough, and a host's cost follows the access nodes that it hears, not its users.
