@@ -43,10 +43,10 @@ def format_time(unix_time_s):
     return datetime.fromtimestamp(unix_time_s, timezone.utc).isoformat()
 
 
-def wait_until(condition):
-    deadline = time.monotonic() + TIMEOUT_S
+def wait_until(condition, timeout_s=TIMEOUT_S):
+    deadline = time.monotonic() + timeout_s
     while not condition():
-        assert time.monotonic() < deadline, f"the condition was false for {TIMEOUT_S} s"
+        assert time.monotonic() < deadline, f"the condition was false for {timeout_s} s"
         time.sleep(0.05)
 
 

@@ -19,12 +19,11 @@ def client(program, tmp_path_factory):
         yield connect_client(cluster)
 
 
-def assert_demands_are_streamed(terminal, recorder, demands_bps):
-    last_demand_bps = max(demands_bps) + 1
-    terminal.set_demand(last_demand_bps)
-    wait_until(lambda: recorder.error or recorder.states[-1].demand_bps == last_demand_bps)
+def assert_demands_are_streamed(recorder, demands_bps):
+    wait_until(lambda: recorder.error
+               or set(demands_bps) <= {state.demand_bps for state in list(recorder.states)},
+               timeout_s=5)
     assert not recorder.error
-    assert not set(demands_bps) - {state.demand_bps for state in list(recorder.states)}
 
 
 def test_events_have_the_last_position_of_an_itinerary(client):
@@ -35,7 +34,8 @@ def test_events_have_the_last_position_of_an_itinerary(client):
     time_s = terminal.get_state().time_s
     terminal.follow_itinerary([{"time_s": time_s + 2, "lat_deg": 0, "lon_deg": 12},
                                {"time_s": time_s + 5, "lat_deg": 0, "lon_deg": 12.01}])
-    wait_until(lambda: recorder.states[-1].lon_deg == 12.01)
+    wait_until(lambda: terminal.get_state().lon_deg == 12.01)
+    wait_until(lambda: recorder.states[-1].lon_deg == 12.01, timeout_s=5)
 
 
 def test_grants_have_each_concurrent_change(client):
@@ -46,7 +46,7 @@ def test_grants_have_each_concurrent_change(client):
     demands_bps = range(200_000, 300_000, 1000)
     with concurrent.futures.ThreadPoolExecutor(4) as executor:
         list(executor.map(terminal.set_demand, demands_bps))
-    assert_demands_are_streamed(terminal, recorder, demands_bps)
+    assert_demands_are_streamed(recorder, demands_bps)
 
 
 def test_steady_reader_gets_all_states(client):
@@ -86,8 +86,8 @@ def test_streams_have_the_changes_and_deletions_during_a_takeover(program, tmp_p
             return sum(each.admission == "deleted" for each in events.get_last_states().values())
 
         # The server would close a stream that reads each terminal in turn, after 60 s.
-        wait_until(lambda: events.error or count_deletions() == terminal_count)
+        wait_until(lambda: events.error or count_deletions() == terminal_count, timeout_s=15)
         if not events.has_error_object():
             assert count_deletions() == terminal_count, events.error
         if not grants.has_error_object():
-            assert_demands_are_streamed(terminal, grants, demands_bps)
+            assert_demands_are_streamed(grants, demands_bps)

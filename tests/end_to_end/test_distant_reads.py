@@ -59,11 +59,7 @@ def find_regression(reads):
 
 
 def drain_victim(machines, *options):
-    result = machines["victim"].run_program(
-        "drain", "--state", machines["victim"].directory, *options, "host:victim",
-        expected_statuses=(0, 2, 3))
-    if result.returncode != 0:
-        pytest.skip(result.stderr)
+    machines["victim"].run_command("drain", *options, "host:victim")
     wait_for_instance(machines["edge"], is_standby=not options)
 
 
@@ -119,7 +115,7 @@ def test_events_have_the_last_state_after_a_handover(distant_machines):
 
         with repeat_on_threads([rename_terminal] * 20):
             drain_victim(distant_machines)
-        wait_until(lambda: recorder.has_error_object() or not list_outdated_users())
+        wait_until(lambda: recorder.has_error_object() or not list_outdated_users(), timeout_s=8)
         drain_victim(distant_machines, "--undo")
 
 

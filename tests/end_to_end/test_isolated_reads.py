@@ -40,9 +40,9 @@ def test_isolated_machine_marks_or_refuses_what_it_cannot_know(cluster):
                      for user in (sold, created)]
         # The answer must not tell another fleet's terminal from an absent one.
         assert responses[0][0] == 503 and responses[0] == responses[1]
-        wait_until(empty_recorder.has_error_object)
-        wait_until(lambda: all(each.has_error_object() or each.states[-1].is_stale
-                               for each in recorders))
+        wait_until(lambda: empty_recorder.has_error_object() and all(
+            each.has_error_object() or each.states[-1].is_stale for each in recorders),
+            timeout_s=35)
     finally:
         network.heal_cuts()
     wait_until(lambda: all(
@@ -59,6 +59,8 @@ def test_changes_commit_during_a_partial_cut(cluster):
     network.cut_paths(name, [leader])
     try:
         wait_until(lambda: request_json(
-            client, "PUT", f"/v1/terminals/{user}/demand", {"demand_bps": 1000})[0] == 200)
+            client, "PUT", f"/v1/terminals/{user}/demand", {"demand_bps": 1000})[0] == 200,
+            timeout_s=12)
     finally:
         network.heal_cuts()
+    assert find_registry_leader(machines) == leader

@@ -46,7 +46,7 @@ def test_downtime_is_kept_for_400_days(program, tmp_path, monkeypatch):
         client = restart_on_day(cluster, 30, tmp_path, monkeypatch)
         wait_until(lambda: get_outage_s() == 10 * DAY_S)
         client = restart_on_day(cluster, 402, tmp_path, monkeypatch)
-        run_for(cluster, 5)
+        run_for(cluster, 10)
         assert get_outage_s() == 10 * DAY_S
 
 

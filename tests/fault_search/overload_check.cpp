@@ -33,6 +33,18 @@ std::set<UserId> find_unadmitted_users(const RunHistory& history, Time start, Ti
 
 }  // namespace
 
+void check_absent_overload(const RunHistory& history, CheckResult& result) {
+  std::uint64_t refusal_count = 0;
+  for (const RecordFile& file : history.files) {
+    HistoryReader(file).visit_rows<AdmissionRecord>([&](const AdmissionRecord& row) {
+      if (row.event == AdmissionEvent::refused && row.reason == AdmissionReason::overloaded)
+        ++refusal_count;
+    });
+  }
+  if (refusal_count > 0)
+    add_failure(result, "false_overload", refusal_count, "an idle cluster refused as overloaded");
+}
+
 void check_overload(const Scenario& scenario, std::span<const simulator::CpuGroupSpec> cpu_groups,
                     const RunHistory& history, CheckResult& result) {
   if (scenario.faults.empty() && scenario.fades.empty() &&

@@ -163,6 +163,16 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
     return balance >= 0;
   }
 
+  /// Adds the next `duration` to `epochs_without_quorum`, if `node` serves a terminal host.
+  void omit_served_host(NodeAddress node, Duration duration) {
+    if (node.role != Role::terminal_host) return;
+    const TerminalHostId host = get_host_id(node);
+    if (std::ranges::count(cluster->list_serving_instances(host), node) == 0) return;
+    const Time end = cluster->get_time() + duration;
+    for (Time time = cluster->get_time(); time < end; time += epoch_duration)
+      epochs_without_quorum.emplace(host, get_epoch(time));
+  }
+
   /// Fails one machine at a time, for longer than a takeover needs.
   void inject_machine_fault() {
     if (!cluster->is_healthy()) return;
@@ -170,10 +180,7 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
     spec.duration = draw_duration(1, 9);
     const NodeSet targets = draw_machine_nodes();
     if (has_registry_majority(targets)) {
-      for (Time time = cluster->get_time(); time < cluster->get_time() + *spec.duration;
-           time += epoch_duration) {
-        epochs_without_quorum.insert(get_epoch(time));
-      }
+      for (const NodeAddress node : targets) omit_served_host(node, *spec.duration);
     }
     cluster->inject_fault(spec, targets);
     // A machine has a minority of each group, unless a move has brought it a second replica.
@@ -360,8 +367,8 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
   std::optional<SearchCluster> cluster;
   std::optional<ApiWorkload> workload;
   std::optional<BookingWorkload> bookings;
-  std::string uncharged_minimum;          ///< The first that was seen.
-  std::set<Epoch> epochs_without_quorum;  ///< Of the registry, which a takeover needs.
+  std::string uncharged_minimum;     ///< The first that was seen.
+  HostEpochs epochs_without_quorum;  ///< Of the registry, which a takeover needs.
   bool has_backup = false;
   bool has_rollback = false;
 };

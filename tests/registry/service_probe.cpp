@@ -40,7 +40,7 @@ ServiceProbe::ServiceProbe(SearchCluster& cluster) : cluster_(cluster) {
   EXPECT_EQ(hosts.size(), network.customer_host_count);
 }
 
-Duration ServiceProbe::find_longest_outage(const std::set<Epoch>& omitted_epochs) const {
+Duration ServiceProbe::find_longest_outage(const HostEpochs& omitted_epochs) const {
   const RunHistory& history = cluster_.get_history();
   std::map<UserId, std::map<Epoch, std::uint64_t>> rates_bps;
   for (const UserId user : users_) rates_bps.try_emplace(user);
@@ -53,9 +53,10 @@ Duration ServiceProbe::find_longest_outage(const std::set<Epoch>& omitted_epochs
   }
   Epoch longest_epochs = 0;
   for (auto& [user, rates] : rates_bps) {
+    const TerminalHostId host = cluster_.get_deployment().network.get_terminal_host(user);
     for (Epoch epoch = start_epoch_, epoch_count = 0; epoch < get_epoch(history.summary.end);
          ++epoch) {
-      if (omitted_epochs.contains(epoch)) continue;
+      if (omitted_epochs.contains({host, epoch})) continue;
       epoch_count = rates[epoch] < min_rate_bps ? epoch_count + 1 : 0;
       longest_epochs = std::max(longest_epochs, epoch_count);
     }

@@ -4,6 +4,8 @@
 
 namespace skylease {
 
+using HostEpochs = std::set<std::pair<TerminalHostId, Epoch>>;
+
 /// Customers with a minimum on every customer host, which no API call changes.
 class ServiceProbe {
  public:
@@ -12,7 +14,8 @@ class ServiceProbe {
 
   // These read the history, and so follow `SearchCluster::check_promises`.
   /// Returns the longest time in which no instance held grants for one of the minimums.
-  Duration find_longest_outage(const std::set<Epoch>& omitted_epochs = {}) const;
+  /// It ignores the users of each host in that host's `omitted_epochs`.
+  Duration find_longest_outage(const HostEpochs& omitted_epochs = {}) const;
   std::size_t count_takeovers() const;
 
  private:
