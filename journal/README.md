@@ -81,6 +81,7 @@ Where one has a section "The resulting design", that section states today's rule
 - [terminal-durability](terminal-durability.md): What a terminal host stores.
 - [backpressure-on-terminal-changes](backpressure-on-terminal-changes.md): Mass moves are throttled.
 - [service-records](service-records.md): Hosts meter each customer's service.
+- [owed-service](owed-service.md): What was owed comes from the registry's committed changes.
 - [outside-hosts](outside-hosts.md): A relay filters programs outside the cluster.
 
 ## API and operations
@@ -118,12 +119,17 @@ Where one has a section "The resulting design", that section states today's rule
 - [terminal-host](terminal-host.md): 50,000 terminals in one process.
 - [edge-cpu](edge-cpu.md): The CPU time of access nodes, gateways and hosts.
 - [node-cost](node-cost.md): The CPU time and memory of all nodes.
+- [host-cost](host-cost.md): The CPU time of terminal hosts.
 - [host-peaks](host-peaks.md): Long calls in terminal hosts.
 - [history-writes](history-writes.md): History is written off the event loop.
 - [lateness](lateness.md): A late host must not cause more work.
 - [correlated-lateness](correlated-lateness.md): The same for access nodes.
 - [cpu-shortage](cpu-shortage.md): Recovery from a CPU shortage.
 - [overload](overload.md): Admitted users come first in one.
+- [newcomer-throttle](newcomer-throttle.md): Terminal hosts refuse newcomers by measured delays.
+- [control-overload](control-overload.md): Overload causes no elections or handovers.
+- [mass-recovery](mass-recovery.md): Late access nodes keep their users, and recoveries need no reviews.
+- [map-spread](map-spread.md): Access nodes that wait for a CPU spread their maps.
 - [load-limits](load-limits.md): All queue bounds and quotas in one structure.
 - [scaling](scaling.md): Ten times the size.
 - [locality](locality.md): No node's work grows with the whole network.
@@ -140,6 +146,7 @@ Where one has a section "The resulting design", that section states today's rule
 - [independent-check](independent-check.md): A second checker reads only exported tables.
 - [simulator](simulator.md): One fault model for processes and virtual time.
 - [cost-model](cost-model.md): Virtual time for computation.
+- [shared-cpus](shared-cpus.md): Roles share CPUs in the simulator.
 - [fault-search](fault-search.md): What the fault search found.
 - [realistic-search](realistic-search.md): The search on full beams.
 - [fault-search-speed](fault-search-speed.md): The cost of a seed.
@@ -155,6 +162,7 @@ Where one has a section "The resulting design", that section states today's rule
 - [reviews-scale-uplink-and-bookings](reviews-scale-uplink-and-bookings.md): The same for scale, uplink and bookings.
 - [reviews-final-changes](reviews-final-changes.md): The same for unity builds, gateway leases, the antenna model and the constellation scenarios.
 - [reviews-admission-and-durability](reviews-admission-and-durability.md): The same for admission, backups and deadlines.
+- [reviews-overload-and-records](reviews-overload-and-records.md): The same for overload, streams and service records.
 
 ## Measurements
 
