@@ -38,6 +38,7 @@ def partition(program, tmp_path_factory):
         run_for(edge, MAX_PENDING_S)
         result = SimpleNamespace(
             usage=request_json(isolated_client, "GET", "/v1/fleets/ships/usage"),
+            terminal_usage=request_json(isolated_client, "GET", f"/v1/terminals/{admitted}/usage"),
             csv_status=request_json(isolated_client, "GET", "/v1/fleets/ships/usage?format=csv")[0])
 
         network.heal_cuts()
@@ -52,6 +53,8 @@ def partition(program, tmp_path_factory):
 def test_outdated_usage_is_marked_or_refused(partition):
     status, usage = partition.usage
     assert status == 200 and usage["is_stale"], usage
+    status, usage = partition.terminal_usage
+    assert status == 503 or usage["is_stale"], usage
     assert partition.csv_status == 503
 
 
