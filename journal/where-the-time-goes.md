@@ -250,3 +250,13 @@ The 100 regions had 146 leaderships, 27 of them handovers. The earlier run also 
 | `unserved_minimum` and `slow_restore`, from 25 s | All ten examples are users of one host, whose machine lost 55% of its CPU time. Its 11,258 minimums are clinics all over the world and ships, so it got 4,200 datagrams per epoch, and had 793,483 late maps: two thirds of the cluster's |
 
 **The slowest machine sets the result.** The throttle protected one of the two slow host machines, by refusing 96% of its users. On the other it could not: that host's minimums were admitted while the machine was still fast enough, and a host's cost follows the access nodes that it hears, not its users.
+
+The unsent request is now refused after 2.3 s, which only a unit test shows. The other three have small relatives in `tests/fault_search/known_failures`, and no fix:
+
+| Case | Shows | Tried in vain |
+|---|---|---|
+| `scattered_users_saturate_their_host` | 2,000 ships within 6,000 km are served fully with 5% of a CPU, for 91% of the run with 3%, and not at all during a shortage with 1.5%. Within 100 km, 1.5% suffices. A saturated host applies every map late, instead of some in time | |
+| `late_access_nodes_withdraw_a_floor` | A silent withdrawal on a nearly empty beam. 4 of 6 seeds fail, three of them by a false loss of the gateway instead. It is not shown to be the same sequence | Pauses of 0.1 to 0.4 s of one satellite or of many, also during arrivals and with a slow relay: 78 runs passed |
+| `slow_control_machine_answers_late` | `unadopted_claim` and `unanswered_request` with a slow control CPU, in 1 of 8 seeds | |
+
+The run was not repeated on 200 cores, or with the later changes, because 400 cores had failed for reasons that these cases show on one.
