@@ -310,12 +310,6 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
     if (session.timeout_extended) recoveries_.recover_grants_of_silence(session.node);
     handle_silence(session);
   }
-  // Advanced maps can bridge a pause, which then shows only as a gap between their send times.
-  const Duration send_gap = header.sent - std::exchange(session.last_send_time, header.sent);
-  if (skipped_epochs == 0 && map.withheld_map_count() == 0 && send_gap > 2 * epoch_duration &&
-      node.is_serving() && !session.timeout_extended && !congestion_.has_overloaded_nodes() &&
-      stall_recoveries_.take_tokens(clock_.get_time(), std::ssize(node.users) / turns_per_claim))
-    recoveries_.add_interrupted_users(node, /*is_delayed=*/false);
   // An access node sends no maps while it has no links, so the timeout starts with the first link.
   if (node.users.empty()) session.last_map_time = clock_.get_running_time();
   charge_work(Work::applied_grant, part.grants.size());
