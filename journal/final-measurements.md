@@ -220,3 +220,32 @@ The worst tile of 239f9ed0 above had 99.974, 99.979 and 99.938%. The wait is the
 | `zanthe-backhaul` | The same | 3 to 145 s | Valid, no violation. 99.9901 to 99.9905% in both directions. Seed 40603 has a maximum of 45 s in `backhaul.restore_ms`, whose p99.9 is 0; not traced |
 | `zanthe` | 40d0e097; 40901 to 40903 | 118 to 229 s | Valid, no violation |
 | `correlated-failures`, whole, on 24 cores | The same | 116, 6 and 4 s | Invalid by lags of 53 to 66 ms. 101,004, 19,811 and 21,091 `slow_restore`. The earlier 1,417 to 11,927 were shorter runs with a cache that was not merged |
+
+## The work on overload
+
+`zanthe-faults` on 32 idle cores, alternately, with seeds 56001 to 56003. All six runs are valid, have no violation, and refuse nobody.
+
+| | 040e38b | e043ecd2 |
+|---|---|---|
+| Cores | 10.05; 10.33; 9.60 | 9.56; 8.98; 9.20 |
+| Of them: terminal hosts | 3.82; 3.92; 3.61 | 3.29; 3.06; 3.19 |
+| Access nodes | 3.58; 3.68; 3.47 | 3.91; 3.73; 3.76 |
+| Controllers and registry | 1.73; 1.81; 1.65 | 1.47; 1.35; 1.41 |
+| Lost epochs per million | 8.7; 9.5; 8.4 | 9.2; 8.6; 8.0 |
+| Gbit/s | 402.3; 402.2; 402.2 | 402.2; 402.4; 402.2 |
+| Transmitted requests, millions | 3.4; 3.6; 3.4 | 2.0; 2.0; 2.0 |
+| Slowest failover, ms | 642; 545; 538 | 539; 559; 525 |
+| Longest restore of best effort, ms | 351; 352; 351 | **628; 651; 601** |
+| Late users after failures | 3,435; 3,791; 3,877 | **3,702; 4,612; 4,382** |
+| Memory, MiB | 6,132; 6,195; 6,156 | **6,462; 6,494; 6,477** |
+
+The bold rows are costs. About half of the memory precedes this work.
+
+The most users with which 040e38b passes `zanthe-faults` with its whole network (`scale_users.py`), by bisection with four runs at once:
+
+| Confined | Passes | Fails |
+|---|---|---|
+| Controllers, gateways and registry on 1 core | No size that was tried | 56,000: 11,055 `unadopted_claim`. 110,000: only 36,725 admitted |
+| Access nodes on 2 cores | 44,000 | 90,000: 161 `displaced_minimum`. 134,000: 96.9% availability |
+
+The full-size test that moves 100,000 customers during splits passed once at e043ecd2, on 28 cores. No change was made for it, and a scaled run on 6 cores had failed, so it stays an expected failure.

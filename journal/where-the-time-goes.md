@@ -260,3 +260,30 @@ The unsent request is now refused after 2.3 s, which only a unit test shows. The
 | `slow_control_machine_answers_late` | `unadopted_claim` and `unanswered_request` with a slow control CPU, in 1 of 8 seeds | |
 
 The run was not repeated on 200 cores, or with the later changes, because 400 cores had failed for reasons that these cases show on one.
+
+## 2 million users at e043ecd2, after the work on overload
+
+The same seed and machine as at fcdbfdfd, one run. Other guests took 0.2 cores instead of 3.5, so the difference between the two tables is not the gain; [the alternating runs](final-measurements.md#the-work-on-overload) are.
+Valid, with 0 violations and 9.6 lost epochs per million. The report counts four minimums as never restored after a cut, although the commonest outages of the run last at most 0.3 s and it lost fewer epochs than before. That is not traced.
+
+| Phase | Limit, as above | Half | Slowest 1% | Last | Why the last were last |
+|---|---|---|---|---|---|
+| One request, from the arrival | 0.2 s, or 0.4 s for a minimum | 362 ms | 1,234 ms | 1,745 ms | Not traced again |
+| A planning pass | 0.14 ms | 5.3 ms | 14.0 ms | 71.5 ms | Not traced |
+| A failover, 8 of them | About 0.3 s | 523 ms | | 604 ms | Waiting for round trips |
+| The restore of a minimum after a fault | 0 to 100 ms | 0 ms | 123 ms | 251 ms | A fault: a cut takes longest to detect |
+
+| Role | Limit | Computing | In the kernel | Waiting for a CPU | Threads on disk | Busiest thread |
+|---|---|---|---|---|---|---|
+| Access nodes | 2.0 | 2.74 (1.96) | 1.72 (1.22) | 9.2 (22.5) | 0 | 4% |
+| Terminal hosts | 1.7 | 3.03 (3.20) | 0.52 (0.91) | 2.1 (4.0) | 0 | 24% (27%) |
+| Controllers | 0.7 | 1.09 (2.01) | 0.21 (1.14) | 0.6 (3.1) | 0 (0.8) | 22% |
+| Gateways | 0.6 | 0.45 (0.33) | 0.61 (0.63) | 3.0 (3.4) | 0 | 6% (7%) |
+| Registry | | 0.09 (0.44) | 0.04 (0.26) | 0.1 (1.3) | 0 (0.2) | 6% (27%) |
+
+What stands in the way of 7 cores, and of a valid run on 10:
+
+- **The cost per process and per pair of processes.** With 44,000 users and the whole network, 040e38b already took 2.7 cores. Access nodes are now the largest role, and their mean rose by 0.2 cores, probably because spread maps find colder caches.
+  Hosts of 100,000 users instead of 50,000 took 2.88 cores instead of 3.43, and the cluster 9.41 instead of 9.99, in one pair at 8f904765. Late users rose from 4,099 to 5,600 and lost epochs from 8.4 to 10.6 per million, so the default stays.
+- **The work per change of demand is the same:** 17 million reports and 32 million planned users in 140 s. Reviews fell only from 82 to 70 million.
+- **The profile is flat.** No function of the nodes has over 2.1% of the busy samples. Prefetching and LTO gained 1 to 7% and 2 to 4% of an access node.

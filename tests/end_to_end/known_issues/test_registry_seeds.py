@@ -10,6 +10,9 @@ SEEDS = {
     "displacement-at-a-takeover": ("FailedMachines", 7000294),
     "admitted-customer-shows-as-requesting": ("OverlappingFaults", 7000045),
     "requesting-with-a-later-generation": ("OverlappingFaults", 7000381),
+    "rank-falls-without-a-move": ("BookedRanks", 62000046),
+    "stale-admission-is-not-confirmed": ("OverlappingFaults", 62000052),
+    "ledger-entry-without-a-plan-after-a-restore": ("RestoredRegistry", 62000069),
 }
 FIXED_SEEDS = [("BookedRanks", 7000123), ("BookedRanks", 7000141), ("FailedMachines", 7000090),
                ("FailedMachines", 7000181)]
