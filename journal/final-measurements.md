@@ -249,3 +249,10 @@ The most users with which 040e38b passes `zanthe-faults` with its whole network 
 | Access nodes on 2 cores | 44,000 | 90,000: 161 `displaced_minimum`. 134,000: 96.9% availability |
 
 The full-size test that moves 100,000 customers during splits passed once at e043ecd2, on 28 cores. No change was made for it, and a scaled run on 6 cores had failed, so it stays an expected failure.
+
+[performance.md](../docs/performance.md#at-the-limits) has the confined runs of e043ecd2, with seeds 57001 to 57010. Earlier single runs of 040e38b admitted everybody on 12, 10 and 8 cores, and lost 15, 400 and 1,178 epochs per million, with 7, 1,303 and 5,306 violations.
+e043ecd2 lost 40, 25 and 604. **So the throttle of newcomers is a regression on 12 cores, and a poor trade on 8.** Its signals are probably set off by the peak within an epoch, and by the cost of refusing: 10 to 24 million refusals, each with rows in the history.
+On 8 cores, 328,000 users took 7.2 cores. Not tried: longer retry delays, refusals by groups, and a start that is slower while access nodes are late.
+With confined access nodes or controllers it fails the other way: about 300,000 users are admitted in the first 10 s, and nothing sheds them afterwards. Gateways on the single core lost contact, with 139,000 switches and 298 leaderships.
+
+`hot-region` passed once, but admitted 1.58 million users, against 1.69 million at 235af738, which had 2,126 `slow_restore` and 495 `unadopted_claim`. Part of its gain can be that smaller load.
