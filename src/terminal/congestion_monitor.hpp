@@ -36,10 +36,25 @@ class CongestionMonitor {
     map_totals_.delay += std::min(delay - node.min_map_delay, max_counted_map_delay) * link_count;
   }
   const MapTotals& get_map_totals() const { return map_totals_; }
+  /// Counts a complete map. It is not punctual if it came late, or followed a skipped epoch.
+  void count_map(bool is_punctual) {
+    late_map_share_ += ((is_punctual ? 0 : 1) - late_map_share_) / map_smoothing_divisor;
+    if (late_map_share_ > max_late_map_share) overload_end_ = clock_.get_time() + overload_duration;
+  }
 
+  /// Many maps are late, so access nodes lack CPU time. Failed nodes send none, and do not count.
+  bool has_overloaded_nodes() const { return clock_.get_time() < overload_end_; }
   bool is_congested() const { return clock_.get_time() < congestion_end_; }
   /// The node keeps returning from short silences.
   bool is_late(const NodeState& node) const { return clock_.get_time() < node.lateness_end; }
+  /// The node's maps keep being late, and so was the last. A grant of one epoch would probably be
+  /// void, and its request would delay the maps of minimums.
+  bool is_saturated(const NodeState& node) const {
+    return node.lapses.size() >= saturated_lapse_count &&
+           node.lapses.back().start_epoch > node.renewed_epoch &&
+           node.lapses[node.lapses.size() - saturated_lapse_count].start_epoch >
+               clock_.get_current_epoch() - saturation_epochs;
+  }
   /// A missing map of the node is more probably late than the sign of a failure.
   bool expects_lateness(const NodeState& node) const { return is_congested() || is_late(node); }
   /// After any lateness, the host leaves the CPUs to the access nodes while they send their maps.
@@ -59,6 +74,12 @@ class CongestionMonitor {
   static constexpr Duration max_map_wait = 1ms;
 
  private:
+  static constexpr double map_smoothing_divisor = 64;
+  static constexpr double max_late_map_share = 0.25;
+  static constexpr Duration overload_duration = 500ms;
+  static constexpr std::size_t saturated_lapse_count = 4;
+  static constexpr Epoch saturation_epochs = 30;
+
   static constexpr Duration min_delay_increase_per_map = 100us;
   /// Keeps the pause of one node from dominating a mean.
   static constexpr Duration max_counted_map_delay = 150ms;
@@ -67,6 +88,8 @@ class CongestionMonitor {
   LoadLimits limits_;
   Time congestion_end_ = initial_time;
   Time lateness_end_ = initial_time;
+  Time overload_end_ = initial_time;
+  double late_map_share_ = 0;  ///< A moving average.
   MapTotals map_totals_;
 };
 

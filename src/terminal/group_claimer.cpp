@@ -15,12 +15,11 @@ constexpr Epoch turn_horizon_epochs = 3 + grant_confirmation_epochs;
 
 /// This many consecutive users choose the same new standby, and so share signals and rows.
 constexpr std::uint32_t users_per_standby_choice = 64;
+constexpr Epoch lateness_memory_epochs = 10;
 /// A new standby stays in view for at least this long. A power of two.
 constexpr Epoch standby_horizon_epochs = 32;
 
-/// True if the node serves, and any missing map is not overdue by enough to count as a silence.
-bool is_running(const NodeState& node) { return node.is_serving() && !node.has_caused_recoveries; }
-
+/// True if no map of the node has been late since `epoch`.
 bool has_punctual_maps(const NodeState& node, Epoch epoch) {
   return is_renewing(node) && (node.lapses.empty() || node.lapses.back().start_epoch < epoch);
 }
@@ -45,13 +44,16 @@ void GroupClaimer::queue_request(UserId user, AccessNodeId node, BeamIndex beam)
   charge_work(Work::group_member);
 }
 
-bool GroupClaimer::try_request_turns(const Terminal& terminal, unsigned attempt) {
+bool GroupClaimer::try_request_turns(const Terminal& terminal, unsigned attempt,
+                                     const CongestionMonitor& congestion) {
   // Users start at different links, to spread the turns over the nodes.
   const std::size_t first_index = to_index(terminal.user) + attempt;
   for (const auto is_eligible : {is_renewing, is_running}) {
     for (std::size_t offset = 0; offset < terminal.links.size(); ++offset) {
       const Link& link = terminal.links[(first_index + offset) % terminal.links.size()];
-      if (!link.held || link.has_units() || !is_eligible(nodes_.get_node(link.node))) continue;
+      const NodeState& node = nodes_.get_node(link.node);
+      if (!link.held || link.has_units() || !is_eligible(node) || congestion.is_saturated(node))
+        continue;
       const std::optional<BeamIndex> beam = find_lasting_beam(terminal.user, link.node);
       if (!beam) continue;
       queue_request(terminal.user, link.node, *beam);
@@ -61,18 +63,37 @@ bool GroupClaimer::try_request_turns(const Terminal& terminal, unsigned attempt)
   return false;
 }
 
-bool GroupClaimer::try_request_unlinked_turns(const Terminal& terminal, unsigned attempt) {
+bool GroupClaimer::has_late_link(const Terminal& terminal,
+                                 const CongestionMonitor& congestion) const {
+  return std::ranges::any_of(terminal.links, [&](const Link& link) {
+    const NodeState& node = nodes_.get_node(link.node);
+    return link.held && node.is_serving() && congestion.is_saturated(node);
+  });
+}
+
+bool GroupClaimer::try_request_unlinked_turns(const Terminal& terminal, unsigned attempt,
+                                              const CongestionMonitor& congestion) {
+  const auto is_live = [&](const Link& link) {
+    const NodeState& node = nodes_.get_node(link.node);
+    return link.held && (is_running(node) || (node.is_serving() && congestion.is_late(node)));
+  };
   const auto occupies_slot = [&](const Link& link) {
-    return link.held && nodes_.get_node(link.node).is_serving();
+    return is_live(link) ||
+           (link.held && link.has_units() && nodes_.get_node(link.node).is_serving());
   };
   if (!terminal.get_token() || terminal.admission.is_changing ||
       std::ranges::count_if(terminal.links, occupies_slot) >= terminal.admission.terms.max_links)
     return false;
   const UserId user = terminal.user;
   const Epoch epoch = clock_.get_current_epoch();
+  // Where nodes lack CPU time, new links would make the last punctual ones late too. A user whose
+  // own node still runs therefore moves only to a node without any recent lateness.
+  const bool has_live_link = std::ranges::any_of(terminal.links, is_live);
   std::vector<AccessNodeId> nodes = radio_.find_candidate_nodes(user);
-  std::erase_if(nodes, [&](AccessNodeId node) {
-    return !has_punctual_maps(nodes_.get_node(node), epoch) || terminal.find_link(node);
+  std::erase_if(nodes, [&](AccessNodeId node_id) {
+    const NodeState& node = nodes_.get_node(node_id);
+    return !has_punctual_maps(node, epoch - (has_live_link ? lateness_memory_epochs : 0)) ||
+           (has_live_link && congestion.is_late(node)) || terminal.find_link(node_id);
   });
   // Candidates can be out of view, so a rotation would favour the ones that follow those.
   const std::uint64_t seed = std::uint64_t{to_index(user) / users_per_standby_choice} << 32;

@@ -25,6 +25,11 @@ inline bool is_renewing(const NodeState& node) {
   return node.is_announcing() && !node.is_suspected();
 }
 
+/// True if the node serves, and any missing map is not overdue by enough to count as a silence.
+inline bool is_running(const NodeState& node) {
+  return node.is_serving() && !node.has_caused_recoveries;
+}
+
 /// Claims *turns* for idle terminals: one unit for one epoch on a standby link. One row of a
 /// request or map names many users, and a turn changes no link and causes no review.
 class GroupClaimer {
@@ -44,10 +49,14 @@ class GroupClaimer {
 
   /// Queues a request. Returns false if the terminal holds no standby that can carry its turns.
   /// Each `attempt` starts at another link.
-  bool try_request_turns(const Terminal& terminal, unsigned attempt);
+  bool try_request_turns(const Terminal& terminal, unsigned attempt,
+                         const CongestionMonitor& congestion);
+  /// True if the terminal holds a link to a saturated node.
+  bool has_late_link(const Terminal& terminal, const CongestionMonitor& congestion) const;
   /// Queues the claim of a new standby, and a request on it. It needs no survey and no review.
   /// Returns false if the terminal has no free slot, or hears no further node with punctual maps.
-  bool try_request_unlinked_turns(const Terminal& terminal, unsigned attempt);
+  bool try_request_unlinked_turns(const Terminal& terminal, unsigned attempt,
+                                  const CongestionMonitor& congestion);
   /// Sends the queued requests, once per epoch.
   void flush_requests();
   /// Keeps `grant` until its epoch has begun.

@@ -103,6 +103,9 @@ LinkTable::LinkClass LinkTable::classify_link(const Terminal& terminal, const Li
   using enum LinkClass;
   const Grant& grant = link.grant;
   const bool is_own_region = grant.region == terminal.admission.region;
+  if (const NodeState& node = nodes_.get_node(link.node);
+      !link.has_units() && !is_running(node) && !congestion_.is_late(node))
+    return silent_standby;
   if (!link.has_units() && grant.origin == GrantOrigin::restore && grant.cqi > 0 &&
       !nodes_.get_node(link.node).map_overdue)
     return claimed_share;

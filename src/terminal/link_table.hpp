@@ -63,6 +63,7 @@ class LinkTable {
 
  private:
   enum class LinkClass : std::uint8_t {
+    silent_standby,
     standby,
     reserving_standby,
     failing_units,

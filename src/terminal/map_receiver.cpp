@@ -356,7 +356,21 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
     if (map.probe_missed() && !node.probe_missed && !node.map_overdue)
       node.alert_time = clock_.get_time();
     if (map.gateway_overdue()) handle_overdue_gateway(session);
+  } else if (map.complete()) {
+    handle_expired_map(session);
   }
+}
+
+/// The map renews nothing, but it shows that its node runs, so the node keeps its links.
+void MapReceiver::handle_expired_map(Session& session) {
+  NodeState& node = nodes_.get_node(session.node);
+  congestion_.count_map(/*is_punctual=*/false);
+  if (!node.is_serving() || !session.timeout_extended) return;
+  node.lateness_end = clock_.get_time() + node_lateness_duration;
+  session.last_map_time = clock_.get_running_time();
+  // The silence can contain a further pause.
+  if (clock_.get_time() >= node.silence_time + extended_map_timeout)
+    recoveries_.add_users(node, /*is_delayed=*/true);
 }
 
 void MapReceiver::apply_group_grants(const MapHeader& header, MapPart& part, bool is_regression) {
@@ -400,6 +414,7 @@ void MapReceiver::renew_links(Session& session, const MapHeader& header) {
     ++late_map_count_;
     congestion_.note_lateness();
   }
+  congestion_.count_map(start_epoch <= std::max(node.renewed_epoch + 1, session.first_epoch));
   if (start_epoch > node.renewed_epoch + 1) add_lapse(node, start_epoch);
   node.renewed_epoch = header.epoch;
 }

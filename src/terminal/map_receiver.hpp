@@ -100,6 +100,7 @@ class MapReceiver {
   void recover_unreviewed_users();
   void handle_silence(Session& session);
   void handle_overdue_gateway(Session& session);
+  void handle_expired_map(Session& session);
   void end_silence(Session& session);
   void note_false_alarm(Session& session);
   void handle_timeout(Session& session);

@@ -203,6 +203,11 @@ void RecoveryQueue::handle_link_end(Terminal& terminal, const Link& link, LinkEn
   if (!is_lost) {
     // The next review will not find this link.
     if (has_missed_drop(terminal, link, terminal.last_review)) request_recovery(terminal);
+    // On a congested host, the reviews that would claim a standby can miss the first link's
+    // deadline.
+    if (reason == LinkEndReason::removed && congestion_.is_congested() && terminal.is_admitted() &&
+        terminal.get_required_rate_bps() == 0 && std::ranges::none_of(terminal.links, &Link::held))
+      defer_recovery(terminal.user, Deferral::definite, /*is_delayed=*/true);
     return;
   }
   add_lost_node(terminal, link.node);

@@ -118,6 +118,10 @@ bool ShareKeeper::try_claim_unlinked_unit(Terminal& terminal) {
 }
 
 void ShareKeeper::claim_share(Terminal& terminal, bool needs_units) {
+  // Each share delays the maps of its node further, and then causes claims on the other nodes.
+  if (needs_units && congestion_.has_overloaded_nodes() &&
+      !overload_claims_.take_tokens(clock_.get_time(), 1))
+    return reviews_.schedule_review(terminal.user, clock_.get_time() + granted_claim_timeout);
   if (needs_units && terminal.was_denied_turn && terminal.demand_bps == 0 &&
       try_claim_unlinked_unit(terminal))
     return;

@@ -54,6 +54,8 @@ class ShareKeeper {
   BeamSurvey& survey_;
   ClaimSender& claims_;
   TokenBucket optional_claims_{congestion_.get_limits().optional_claims};
+  /// While access nodes are overloaded, turns keep the deadline of the other recoveries.
+  TokenBucket overload_claims_{congestion_.get_limits().loss_reports};
 };
 
 }  // namespace skylease::terminal

@@ -82,12 +82,13 @@ void TurnQueue::start_timeout(UserId user) {
 bool TurnQueue::try_request_turns(const Terminal& terminal, const UserState& state) {
   const unsigned attempt = state.attempt_count;
   if (attempt >= first_unlinked_attempt || state.denial_count >= max_miss_count) {
-    return groups_.try_request_unlinked_turns(terminal, attempt) ||
-           groups_.try_request_turns(terminal, attempt);
+    return groups_.try_request_unlinked_turns(terminal, attempt, congestion_) ||
+           groups_.try_request_turns(terminal, attempt, congestion_);
   }
-  if (attempt == 0) return !state.is_delayed && groups_.try_request_turns(terminal, attempt);
-  return groups_.try_request_turns(terminal, attempt) ||
-         groups_.try_request_unlinked_turns(terminal, attempt);
+  if (attempt == 0)
+    return !state.is_delayed && groups_.try_request_turns(terminal, attempt, congestion_);
+  return groups_.try_request_turns(terminal, attempt, congestion_) ||
+         groups_.try_request_unlinked_turns(terminal, attempt, congestion_);
 }
 
 void TurnQueue::start_attempt(Terminal& terminal) {
@@ -98,8 +99,13 @@ void TurnQueue::start_attempt(Terminal& terminal) {
   untried_count_ -= state.phase == Phase::untried;
   state.phase = try_request_turns(terminal, state) ? Phase::requested : Phase::waiting;
   start_timeout(terminal.user);
-  if (state.attempt_count++ > 0 && state.phase == Phase::waiting)
+  // The attempt does not count, because a claim would fare no better.
+  if (state.phase == Phase::waiting && groups_.has_late_link(terminal, congestion_)) {
+    state.phase = Phase::voided;
+    state.attempt_count = std::max<std::uint8_t>(state.attempt_count, 1);
+  } else if (state.attempt_count++ > 0 && state.phase == Phase::waiting) {
     owner_.handle_missed_turns(terminal, /*is_urgent=*/true);
+  }
 }
 
 void TurnQueue::end_attempt(Terminal& terminal) {
