@@ -29,3 +29,9 @@ Nine alternating runs with it had up to 553 and 132. Of four earlier runs with i
 **Failed attempt.** Letting searches wait up to 200 ms for reviews gave 3,704 `unserved_minimum` in one run. They wait 40 ms.
 
 **Test.** `BacklogTest`. `known_issues/test_rain_shortage.py` shows what remains.
+
+**A later trace.** With faster reviews, one valid run on 3 cores had 205 `unserved_minimum` and 190 `displaced_minimum`. No fix was tried. The listed examples have three causes:
+
+- A planned floor was offered, worked for one or two epochs, and ended. It had probably been preempted while its confirmation waited for a review.
+- A floor of 8 units was preempted, but higher ranks then held only 9,992 units of its beam.
+- A minimum of 16 kbit/s needs only 4 units. The first units of four lower ranks that had lost a link therefore counted as spare capacity for every waiter. Faster searches would not change that.
