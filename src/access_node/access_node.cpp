@@ -11,6 +11,7 @@
 #include "access_node/announcer.hpp"
 #include "access_node/backhaul_limit.hpp"
 #include "access_node/claim_service.hpp"
+#include "access_node/contact_probe.hpp"
 #include "access_node/grant_horizon.hpp"
 #include "access_node/interruption_monitor.hpp"
 #include "access_node/map_advance.hpp"
@@ -80,6 +81,7 @@ class AccessNode final : public Node, public BeamInspector {
   void handle_timer() override {
     if (self_.context.get_time() >= next_beacon_time_) send_beacons();
     interruptions_.handle_timer();
+    contact_.handle_timer();
     if (next_epoch_ && get_due_epoch() >= *next_epoch_) run_due_epochs();
     for (auto& [region, session] : sessions_) {
       if (session.get_hello_time() <= self_.context.get_time()) session.send_hello();
@@ -89,7 +91,8 @@ class AccessNode final : public Node, public BeamInspector {
   Time get_next_timer() const override {
     Time next = next_epoch_ ? clock_.to_local_time(get_map_time(*next_epoch_)) : infinite_time;
     for (const auto& [region, session] : sessions_) next = std::min(next, session.get_hello_time());
-    return std::min({next, next_beacon_time_, interruptions_.get_next_timer()});
+    return std::min(
+        {next, next_beacon_time_, interruptions_.get_next_timer(), contact_.get_next_timer()});
   }
 
   void set_token_keys(const TokenKey& key,
@@ -117,6 +120,8 @@ class AccessNode final : public Node, public BeamInspector {
     shared_.links.add_metrics(metrics);
     claims_.add_metrics(metrics);
     metrics["group_turns_total"] = groups_.get_turn_count();
+    metrics["probe_beacons_total"] = beacon_count_;
+    metrics["probe_withheld_beacons_total"] = withheld_beacon_count_;
     paths_.add_metrics(metrics);
     if (backhaul_) backhaul_->add_metrics(metrics);
     announcer_.add_metrics(metrics);
@@ -229,6 +234,7 @@ class AccessNode final : public Node, public BeamInspector {
     if (has_promised_beacon_ || get_link_count() >= beacon_link_count_) {
       next_beacon_time_ = clock_.to_local_time(
           get_epoch_start(get_epoch(clock_.get_time() + beacon_lead) + 1) - beacon_lead);
+      contact_.schedule_probe(next_beacon_time_);
     }
     if (backhaul_)
       backhaul_->end_epoch(
@@ -277,7 +283,12 @@ class AccessNode final : public Node, public BeamInspector {
 
   void send_beacons() {
     has_promised_beacon_ = get_link_count() >= beacon_link_count_;
-    announcer_.send_beacons(has_promised_beacon_);
+    ++beacon_count_;
+    if (contact_.is_reply_overdue()) {
+      ++withheld_beacon_count_;
+    } else {
+      announcer_.send_beacons(has_promised_beacon_);
+    }
     next_beacon_time_ = infinite_time;
   }
 
@@ -285,7 +296,8 @@ class AccessNode final : public Node, public BeamInspector {
     using enum Announcer::Mode;
     Announcer::Mode mode =
         paths_.has_missed_probe() || paths_.awaits_first_reply() ? probe_missed : serving;
-    if (paths_.is_reply_overdue()) mode = gateway_overdue;
+    if (paths_.is_reply_overdue() || (has_promised_beacon_ && contact_.is_reply_overdue()))
+      mode = gateway_overdue;
     if (!paths_.is_connected() || is_cut_off()) mode = no_gateway;
     if (is_starting() || !clock_.is_confirmed()) mode = silent;
     if (mode != mode_ && mode == silent) {
@@ -378,6 +390,7 @@ class AccessNode final : public Node, public BeamInspector {
                                                   message.capacity_lease());
     }
     if (!message.has_time_response()) return clock_.handle_message(envelope, message);
+    if (contact_.handle_response(message.time_response())) return true;
     if (interruptions_.handle_response(message.time_response())) return true;
     if (const auto round_trip = clock_.get_round_trip(envelope.source, message.time_response())) {
       paths_.set_draining(to_id<GatewayId>(envelope.source.index),
@@ -491,6 +504,9 @@ class AccessNode final : public Node, public BeamInspector {
   EpochClock clock_;
   GatewayPaths paths_;
   InterruptionMonitor interruptions_;
+  ContactProbe contact_{self_, paths_};
+  std::uint64_t beacon_count_ = 0;
+  std::uint64_t withheld_beacon_count_ = 0;
   SharedState shared_;
   std::optional<BackhaulLimit> backhaul_;
   HostRouter hosts_{self_};
