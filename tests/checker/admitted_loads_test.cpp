@@ -31,16 +31,22 @@ TEST_F(AdmittedLoadsTest, ProtectedMinimumsMustFitWithoutAnyOneAccessNode) {
   admit_users(units_per_beam / 2);
   EXPECT_EQ(count_overcommits(), 0);
   admit_users(units_per_beam / 2 + 1);
-  EXPECT_EQ(count_overcommits(), 3);
+  EXPECT_EQ(count_overcommits(), 6);
   add_event(3, 15s, AdmissionEvent::released, 2);
+  EXPECT_EQ(count_overcommits(), 3);
+}
+
+TEST_F(AdmittedLoadsTest, OveradmissionOfFiveSecondsIsFound) {
+  admit_users(units_per_beam / 2 + 1);
+  add_event(3, 6s, AdmissionEvent::released, 2);
   EXPECT_EQ(count_overcommits(), 1);
 }
 
 TEST_F(AdmittedLoadsTest, KnownIssueOveradmissionBetweenTheTestedEpochsPasses) {
   admit_users(units_per_beam / 2 + 1);
-  ASSERT_EQ(count_overcommits(), 3);
-  // The first tested epoch is 99.
-  add_event(3, 9s, AdmissionEvent::released, 2);
+  ASSERT_EQ(count_overcommits(), 6);
+  // The first tested epoch is 49.
+  add_event(3, 4s, AdmissionEvent::released, 2);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(count_overcommits(), 0), "count_overcommits");
 }
 
@@ -50,7 +56,7 @@ TEST_F(AdmittedLoadsTest, UnprotectedMinimumsMustFitOnAllAccessNodes) {
     for (AdmissionRecord& row : admissions) {
       if (row.event == AdmissionEvent::admitted) row.reason = AdmissionReason::unprotected;
     }
-    EXPECT_EQ(count_overcommits(), 3 * excess);
+    EXPECT_EQ(count_overcommits(), 6 * excess);
   }
 }
 
@@ -81,10 +87,10 @@ TEST_F(AdmittedLoadsTest, OnlyARequestThatABookingCoveredIsUntestedAfterThatBook
         check_history(run.scenario, run.network, run.world, run.history, Threading::single_thread);
     return nlohmann::json::parse(verdict.report_json)["violations"]["overcommit"].get<int>();
   };
-  // The request is in epoch 8, and the loads are tested in the epochs 99, 199 and 299.
-  EXPECT_EQ(count_with_booking({1000, 2000}), 3);
-  EXPECT_EQ(count_with_booking({20, 50}), 3);
-  EXPECT_EQ(count_with_booking({5, 150}), 1);
+  // The request is in epoch 8, and the loads are tested in the epochs 49, 99, ..., 299.
+  EXPECT_EQ(count_with_booking({1000, 2000}), 6);
+  EXPECT_EQ(count_with_booking({20, 50}), 6);
+  EXPECT_EQ(count_with_booking({5, 150}), 3);
 }
 
 }  // namespace

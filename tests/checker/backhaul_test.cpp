@@ -74,6 +74,7 @@ TEST_F(BackhaulTest, LeaseAtADeadGatewayCarriesNothing) {
 }
 
 TEST_F(BackhaulTest, SuspendedMinimumIsOwedOnlyTheSpareCapacityOfGateways) {
+  plants_shortage = true;
   serve_user(0, cell_a, 0);
   admit_user(1, min_rate_bps, 2s, cell_b);
   add_event(1, 2s, suspended);
@@ -82,7 +83,23 @@ TEST_F(BackhaulTest, SuspendedMinimumIsOwedOnlyTheSpareCapacityOfGateways) {
   EXPECT_EQ(count_violations(), Counts{});
 }
 
+TEST_F(BackhaulTest, HigherPriorityMustNotWaitAtAGatewayThatLowerOnesOfOtherNodesFill) {
+  plants_shortage = true;
+  scenario.gateways[1].capacity_bps = scenario.gateways[2].capacity_bps = min_rate_bps / 10;
+  for (const auto& [user, node] : {std::pair(0, cell_a), {2, cell_c}}) {
+    admit_user(user, min_rate_bps / 2, 1s, node);
+    add_grant(user, node, {10, end_epoch}, 0, min_rate_units / 2);
+    add_lease(node, 0, {0, end_epoch}, min_rate_bps / 2);
+  }
+  admit_user(1, min_rate_bps, 2s, cell_b);
+  add_event(1, 2s, suspended);
+  EXPECT_EQ(count_violations()["unserved_minimum"], 0);
+  for (AdmissionRecord& row : admissions) row.priority = row.user == UserId{1};
+  EXPECT_EQ(count_violations()["unserved_minimum"], 1);
+}
+
 TEST_F(BackhaulTest, OnlyFullGatewaysExcuseAPreemption) {
+  plants_shortage = true;
   serve_user(0, cell_a, 0);
   grants.back().end_epoch = 100;
   add_grant(0, cell_a, {100, 100}, 0, 0);

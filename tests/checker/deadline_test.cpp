@@ -161,32 +161,36 @@ TEST_F(DeadlineTest, RateJustUnderTheMinimumForOverTwoSecondsIsUnserved) {
 }
 
 TEST_F(DeadlineTest, SuspensionWithoutEnoughSpareCapacityOnlyReducesAvailability) {
+  plants_shortage = true;
   plant_suspension(99);
   // The two minimums exceed the only cell, so they are overadmitted in each sampled epoch.
-  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 3}}));
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 5}}));
   EXPECT_EQ(count_lost_epochs(), (Counts{{"first_grant", 10}, {"suspended", 200}}));
   EXPECT_EQ(check_run().unserved_user_count_at_end, 0);
 }
 
 TEST_F(DeadlineTest, SuspensionBesideUnitsThatNoMinimumNeedsIsUnserved) {
+  plants_shortage = true;
   plant_suspension(100);
   EXPECT_EQ(count_violations(), (Counts{{"unserved_minimum", 1}}));
   EXPECT_EQ(check_run().unserved_user_count_at_end, 1);
 }
 
 TEST_F(DeadlineTest, ProtectionCopyIsSpareCapacity) {
+  plants_shortage = true;
   const GroundCell second_cell = scenario.ground_cells[1];
   plant_suspension(0);
   scenario.ground_cells.push_back(second_cell);
   add_grant(1, cell_b, {10, end_epoch}, 0, units_per_beam, max_cqi).origin =
       GrantOrigin::protection;
-  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 3}, {"unserved_minimum", 1}}));
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 5}, {"unserved_minimum", 1}}));
 }
 
 TEST_F(DeadlineTest, FullBeamIsNoExcuseWithoutANotice) {
+  plants_shortage = true;
   plant_suspension(0);
   add_event(0, 20s, resumed);
-  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 3}, {"unserved_minimum", 1}}));
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 5}, {"unserved_minimum", 1}}));
 }
 
 TEST_F(DeadlineTest, AnswerMustComeWithinFiveSecondsOfTheFirstRequest) {

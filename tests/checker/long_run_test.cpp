@@ -117,18 +117,19 @@ TEST_F(LongRunTest, GrantConflictsWithOneThatStartedWindowsEarlier) {
 }
 
 TEST_F(LongRunTest, NeededUnitsCountInEveryWindowOfTheirGrant) {
+  plants_shortage = true;
   constexpr std::uint32_t unit_rate_bps = get_unit_rate_bps(max_cqi);
   scenario.ground_cells.resize(1);
   admit_user(0, 100 * unit_rate_bps, 9s);
   add_event(0, 10s, AdmissionEvent::suspended);
   admit_user(1, (units_per_beam - 99) * unit_rate_bps);
   GrantRecord& grant = add_grant(1, cell_a, {10, long_end_epoch}, 0, units_per_beam, max_cqi);
-  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 3}}));  // Both minimums cannot fit.
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 24}}));  // Both minimums cannot fit.
   // For 21 epochs around the end of a window, user 1 has no notice and user 0 has spare capacity.
   grant.end_epoch = 2038;
   add_grant(1, cell_a, {2059, long_end_epoch}, 0, units_per_beam, max_cqi);
   EXPECT_EQ(count_violations(),
-            (Counts{{"displaced_minimum", 1}, {"overcommit", 3}, {"unserved_minimum", 2}}));
+            (Counts{{"displaced_minimum", 1}, {"overcommit", 24}, {"unserved_minimum", 2}}));
 }
 
 TEST_F(LongRunTest, UsersWithMoreRowsThanABatchAreCheckedInFull) {

@@ -182,6 +182,7 @@ TEST_F(DisplacementTest, LaterArrivalAfterAPreemptionByAnEarlierOneIsNoOvercommi
 }
 
 TEST_F(DisplacementTest, PreemptionByAHigherRankNeedsANoticeInTheFirstLostEpoch) {
+  plants_shortage = true;
   revoke_grant();
   add_successor(units_per_beam - min_rate_units + 1, 1s);
   add_event(0, 10'100ms, suspended);
@@ -285,6 +286,7 @@ TEST_F(UnobservedFloorTest, FloorsCountOnlyForHigherRanksThatCannotRecord) {
 }
 
 TEST_F(DisplacementTest, RankIsPriorityThenLatestAdmissionEpoch) {
+  plants_shortage = true;
   revoke_grant();
   add_event(0, 10s, suspended);
   AdmissionRecord& successor = add_successor(units_per_beam, 3s);
@@ -299,6 +301,7 @@ TEST_F(DisplacementTest, RankIsPriorityThenLatestAdmissionEpoch) {
 }
 
 TEST_F(DisplacementTest, PreemptorKeepsItsRankForTwoEpochs) {
+  plants_shortage = true;
   revoke_grant();
   add_event(0, 10s, suspended);
   AdmissionRecord& lowered = lower_rank(add_successor(units_per_beam, 1s), 10'200ms);
@@ -308,6 +311,7 @@ TEST_F(DisplacementTest, PreemptorKeepsItsRankForTwoEpochs) {
 }
 
 TEST_F(DisplacementTest, DisplacedUserHasTheLastRankBeforeItsFirstLostEpoch) {
+  plants_shortage = true;
   revoke_grant();
   AdmissionRecord& lowered = lower_rank(admissions.back(), 9999ms);
   add_event(0, 10s, suspended);
@@ -335,6 +339,7 @@ TEST_F(DisplacementTest, HandoverOfAnEarlierArrivalMustFillTheBeamInTheFirstLost
 }
 
 TEST_F(DisplacementTest, OnlyTheUnitOfAUserThatLostALinkFillsTheBeam) {
+  plants_shortage = true;
   revoke_grant();
   add_event(0, 10s, suspended);
   add_successor(units_per_beam - min_rate_units, 1s);
@@ -346,6 +351,7 @@ TEST_F(DisplacementTest, OnlyTheUnitOfAUserThatLostALinkFillsTheBeam) {
 }
 
 TEST_F(DisplacementTest, FloorOfAServedMinimumContainsNoFirstUnit) {
+  plants_shortage = true;
   revoke_grant();
   add_event(0, 10s, suspended);
   add_successor(units_per_beam - min_rate_units, 1s);
@@ -548,37 +554,42 @@ class StarvationTest : public PlantedHistoryTest {
 };
 
 TEST_F(StarvationTest, FreedUnitsMustGoToTheHighestRankedWaiter) {
+  plants_shortage = true;
   admit_waiter(1, 1s);
   serve_user(1, {10, 150});
   add_event(1, 15s, released, 11);
   admit_waiter(2, 10s);
   serve_user(2, {153, end_epoch});
-  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 3}, {"unserved_minimum", 1}}));
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 5}, {"unserved_minimum", 1}}));
   EXPECT_THAT(check_run().text, HasSubstr("lower ranks hold 100 units, last user 2"));
   admissions.end()[-2].admission_epoch = 1;
-  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 3}}));
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 5}}));
 }
 
 TEST_F(StarvationTest, LowerRankKeepsUnitsThatItHeldBeforeTheWait) {
+  plants_shortage = true;
   admissions.end()[-2].admission_epoch = 1;
   admit_waiter(1, 1s);
   serve_user(1, {10, end_epoch});
-  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 3}}));
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 5}}));
 }
 
 TEST_F(StarvationTest, ReleasedUnitsAreNotSpareIfAWaiterGetsThemWithinFiveEpochs) {
+  plants_shortage = true;
   plant_turnover(5, 5, 0);
-  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 2}}));
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 4}}));
 }
 
 TEST_F(StarvationTest, UnitsThatAreIdleForSixEpochsAreSpare) {
+  plants_shortage = true;
   plant_turnover(6, 6, 0);
-  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 2}, {"unserved_minimum", 1}}));
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 4}, {"unserved_minimum", 1}}));
 }
 
 TEST_F(StarvationTest, UnitsThatAreFreedBeforeTheirNextUserWaitsAreSpare) {
+  plants_shortage = true;
   plant_turnover(5, 4, 0);
-  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 2}, {"unserved_minimum", 1}}));
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 4}, {"unserved_minimum", 1}}));
 }
 
 TEST_F(StarvationTest, UnitsAreNotSpareInAMapThatPrecededTheirRelease) {

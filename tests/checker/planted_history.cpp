@@ -169,7 +169,7 @@ Verdict PlantedHistoryTest::check_run(Threading threading) const {
 
 Counts PlantedHistoryTest::count_violations() const {
   Counts counts = get_nonzero_counts("violations");
-  counts.erase("uncaused_suspension");
+  if (plants_shortage) counts.erase("uncaused_suspension");
   return counts;
 }
 

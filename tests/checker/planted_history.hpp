@@ -60,8 +60,6 @@ class PlantedHistoryTest : public testing::Test {
   Verdict check_run(Threading threading = Threading::single_thread) const;
   nlohmann::json get_report() const { return nlohmann::json::parse(check_run().report_json); }
   Counts get_nonzero_counts(const std::string& key) const;
-  /// Omits `uncaused_suspension`: a planted shortage has no cause, and suspension_test.cpp tests
-  /// it.
   Counts count_violations() const;
   Counts count_exemptions() const { return get_nonzero_counts("excused"); }
   Counts count_lost_epochs() const { return get_report()["min_rate_user_epochs"]["lost_by_cause"]; }
@@ -69,6 +67,8 @@ class PlantedHistoryTest : public testing::Test {
   Scenario scenario;
   BoundsMode bounds_mode = BoundsMode::omitted;
   int deadline_percent = 100;
+  /// A planted shortage has no cause, so `count_violations` then omits `uncaused_suspension`.
+  bool plants_shortage = false;
   RunSummary summary{.end = 30s, .simulated = true};
   std::deque<AdmissionRecord> admissions;
   std::deque<DemandRecord> demand;

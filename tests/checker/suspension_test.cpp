@@ -26,7 +26,7 @@ class SuspensionTest : public PlantedHistoryTest {
   int count_uncaused() const { return count_uncaused(record_run()); }
 
   /// Makes all users customers. `user` moves by a few metres in `epoch`.
-  int count_after_move(std::uint32_t user, Epoch epoch) {
+  RecordedRun record_move(std::uint32_t user, Epoch epoch) {
     scenario.populations[0].external = true;
     RecordedRun run = record_run();
     for (const auto& [id, start, lat_deg] :
@@ -35,6 +35,15 @@ class SuspensionTest : public PlantedHistoryTest {
       set_position(record, {lat_deg, 5});
       run.world.get_external_users().add_record(record);
     }
+    return run;
+  }
+  int count_after_move(std::uint32_t user, Epoch epoch) {
+    return count_uncaused(record_move(user, epoch));
+  }
+  int count_with_booking(int user, EpochSpan epochs, Epoch move_epoch = 2 * end_epoch) {
+    for (AdmissionRecord& row : admissions) row.max_links = 2;
+    RecordedRun run = record_move(user, move_epoch);
+    run.world.get_external_users().add_bookings(make_booking_record(user, epochs, min_rate_bps));
     return count_uncaused(run);
   }
 };
@@ -57,6 +66,39 @@ TEST_F(SuspensionTest, FadeExplainsItsOwnTimeAndFiveSeconds) {
   scenario.fades.back().start = 20'100ms;
   scenario.fades.back().end = 30s;
   EXPECT_EQ(count_uncaused(), 1);
+}
+
+TEST_F(SuspensionTest, RainWithinTheMarginExplainsOnlyTheFirstFiveSeconds) {
+  add_fade(10s, 30s, {.rain_loss_db = scenario.tunables.fade_margin_db});
+  admissions.pop_back();
+  grants.back().start_epoch = 250;
+  EXPECT_EQ(count_uncaused(), 0);
+  grants.back().start_epoch = 251;
+  EXPECT_EQ(count_uncaused(), 1);
+  scenario.fades.back().loss_db += 0.1;
+  EXPECT_EQ(count_uncaused(), 0);
+}
+
+TEST_F(SuspensionTest, DeadReplicaIsALastingCauseOnlyWithoutAQuorum) {
+  FaultRecord& fault = add_fault("kill", Role::controller, 0, 16s);
+  EXPECT_EQ(count_uncaused(), 0);
+  fault.start = 15s;
+  EXPECT_EQ(count_uncaused(), 1);
+  add_fault("kill", Role::controller, 1, 10s);
+  EXPECT_EQ(count_uncaused(), 0);
+}
+
+TEST_F(SuspensionTest, EndOfABookingIsACauseOnlyForItsOwnUser) {
+  admit_user(1, min_rate_bps);
+  add_grant(1, cell_a, {10, end_epoch}, min_rate_units);
+  EXPECT_EQ(count_with_booking(0, {5, 150}), 0);
+  EXPECT_EQ(count_with_booking(0, {5, 250}), 1);
+  EXPECT_EQ(count_with_booking(1, {5, 150}), 1);
+}
+
+TEST_F(SuspensionTest, MoveWithinABookingIsNoCause) {
+  EXPECT_EQ(count_with_booking(0, {250, 300}, /*move_epoch=*/50), 0);
+  EXPECT_EQ(count_with_booking(0, {5, 300}, /*move_epoch=*/50), 1);
 }
 
 TEST_F(SuspensionTest, FadeInAnotherAreaIsNoCause) {

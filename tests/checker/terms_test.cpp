@@ -74,6 +74,7 @@ TEST_F(TermsTest, LowerLinkLimitAppliesAfterTheChangeDelay) {
 }
 
 TEST_F(TermsTest, HigherPriorityMustNotWaitBesideALowerOneThatWasServedFirst) {
+  plants_shortage = true;
   add_event(0, 1s, suspended);
   for (const int cell : {cell_a, cell_b, cell_c}) {
     admit_user(cell, units_per_beam * get_unit_rate_bps(granted_cqi), 500ms, cell);

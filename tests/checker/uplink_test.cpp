@@ -64,6 +64,7 @@ TEST_F(UplinkTest, UnitsInOneSlotLackThePower) {
 }
 
 TEST_F(UplinkTest, SuspendedMinimumIsOwedSpareUnitsOnlyIfItsPowerSuffices) {
+  plants_shortage = true;
   admit_uplink(min_rate_bps / 2);
   add_event(0, 1s, suspended);
   set_uplink_loss(20);

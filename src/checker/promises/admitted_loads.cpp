@@ -13,7 +13,9 @@ namespace {
 using Load = AdmittedLoads::Load;
 using LoadEntry = AdmittedLoads::Loads::value_type;
 
-constexpr int sample_count = 3;
+constexpr Epoch sample_interval_epochs = 5s / epoch_duration;
+constexpr Epoch min_sample_count = 3;
+constexpr Epoch max_sample_count = 24;
 
 struct Limit {
   double max_load_ratio = 1;
@@ -181,8 +183,11 @@ void move_loads(AdmittedLoads::Loads& loads, AdmittedLoads::Loads& total) {
 
 void AdmittedLoads::add_user(const UserTimeline& user) {
   const EpochSpan epochs = user.context.epochs;
-  if (!user.has_minimum() || epochs.get_length() < sample_count) return;
-  for (int index = 1; index <= sample_count; ++index) {
+  if (!user.has_minimum() || epochs.get_length() < min_sample_count) return;
+  const Epoch sample_count =
+      std::clamp((epochs.get_length() + sample_interval_epochs - 1) / sample_interval_epochs,
+                 min_sample_count, max_sample_count);
+  for (Epoch index = 1; index <= sample_count; ++index) {
     const Epoch epoch = epochs.start + epochs.get_length() * index / sample_count - 1;
     if (!user.guaranteed.contains(epoch) || !is_decided_at_position(user, epoch)) continue;
     const std::vector<BeamQuality> beams = user.channel.list_clear_sky_beams(epoch);

@@ -260,7 +260,9 @@ class DisplacementCheck {
     const Epoch start = displacement.epochs.start;
     const EpochSpan epochs =
         get_reuse_epochs(displacement).clip_to(get_window(start)).clip_to(context_.epochs);
-    EpochVector<std::int64_t> rates_bps = backhaul_.compute_gateway_rates(node, epochs);
+    // A lease is irrevocable, so the floors of any priority can displace one for a moment.
+    EpochVector<std::int64_t> rates_bps =
+        backhaul_.compute_gateway_rates(node, epochs, /*priority=*/0);
     for (std::int64_t& rate_bps : rates_bps)
       rate_bps = std::min(rate_bps, backhaul_.get_feeder_bps(node));
     for (BeamIndex index = 0; index < static_cast<BeamIndex>(context_.network.get_beam_count(node));

@@ -236,7 +236,12 @@ class ShortfallCheck {
         if (row.rank.user != shortfall_.user) needed_bps.add_value(row.epochs, row.get_rate_bps());
       }
     }
-    const EpochVector<std::int64_t> gateway_bps = backhaul_.compute_gateway_rates(node, epochs);
+    const int priority =
+        std::ranges::min(find_overlapping(shortfall_.ranks, epochs), {}, [](const RankSpan& own) {
+          return own.rank.priority;
+        }).rank.priority;
+    const EpochVector<std::int64_t> gateway_bps =
+        backhaul_.compute_gateway_rates(node, epochs, priority);
     for (Epoch epoch = epochs.start; epoch < epochs.end; ++epoch) {
       Offer& offer = offers[epoch];
       if (offer.rate_bps == 0) continue;

@@ -7,7 +7,7 @@ namespace {
 
 /// A gateway reuses a rate only after its lease of 1 s, and after the errors of two clocks.
 constexpr Epoch lease_turnover_epochs = 15;
-constexpr std::size_t max_window_count = 4;
+constexpr std::size_t max_window_count = 16;
 
 /// Returns the highest of `rates_bps` within `lease_turnover_epochs` of each epoch.
 EpochVector<std::int64_t> dilate_rates(const EpochVector<std::int64_t>& rates_bps) {
@@ -23,17 +23,20 @@ EpochVector<std::int64_t> dilate_rates(const EpochVector<std::int64_t>& rates_bp
 
 }  // namespace
 
-SpareBackhaul::Window& SpareBackhaul::load_window(Epoch epoch) {
+SpareBackhaul::Window& SpareBackhaul::load_window(Epoch epoch, int priority) {
   const EpochSpan epochs = get_window(epoch).clip_to(context_.epochs);
-  if (const auto entry = windows_.find(epochs.start); entry != windows_.end()) return entry->second;
+  if (const auto entry = windows_.find({epochs.start, priority}); entry != windows_.end())
+    return entry->second;
   if (windows_.size() == max_window_count) windows_.clear();
-  Window& window = windows_[epochs.start];
+  Window& window = windows_[{epochs.start, priority}];
   window.other_sums_bps = EpochVector<std::int64_t>(epochs);
   for (const auto& [node, traffic] : context_.backhaul.get_nodes()) {
     const std::vector<HeldUnits> rows = held_units_.read_rows(get_window_key(node, epoch));
     if (rows.empty()) continue;
     EpochVector<std::int64_t> rates_bps(epochs);
-    for (const HeldUnits& row : rows) rates_bps.add_value(row.epochs, row.get_rate_bps());
+    for (const HeldUnits& row : rows) {
+      if (row.rank.priority >= priority) rates_bps.add_value(row.epochs, row.get_rate_bps());
+    }
     rates_bps = dilate_rates(rates_bps);
     if (context_.gateway_reach.is_bent_pipe(node)) {
       window.bent_pipe_rates_bps[node] = std::move(rates_bps);
@@ -82,20 +85,21 @@ const EpochSet& SpareBackhaul::get_common_epochs(Window& window, GatewayId gatew
   return entry->second;
 }
 
-EpochVector<std::int64_t> SpareBackhaul::compute_remote_rates(AccessNodeId node, EpochSpan epochs) {
+EpochVector<std::int64_t> SpareBackhaul::compute_remote_rates(Window& window, AccessNodeId node,
+                                                              EpochSpan epochs) {
   EpochVector<std::int64_t> rates_bps(epochs);
   if (!context_.gateway_reach.is_bent_pipe(node)) return rates_bps;
   for (std::size_t index = 0; index < context_.network.gateways.size(); ++index) {
     const auto gateway = to_id<GatewayId>(index);
     for (const EpochSpan remote :
-         get_common_epochs(load_window(epochs.start), gateway) - get_settled_epochs(node, gateway))
+         get_common_epochs(window, gateway) - get_settled_epochs(node, gateway))
       rates_bps.add_value(remote, to_rate_limit(context_.network.gateways[index].capacity_bps));
   }
   return rates_bps;
 }
 
-EpochVector<std::int64_t> SpareBackhaul::compute_gateway_rates(AccessNodeId node,
-                                                               EpochSpan epochs) {
+EpochVector<std::int64_t> SpareBackhaul::compute_gateway_rates(AccessNodeId node, EpochSpan epochs,
+                                                               int priority) {
   EpochVector<std::int64_t> rates_bps(epochs);
   if (context_.backhaul.get_leased_rates().empty()) {
     rates_bps.add_value(epochs, no_limit_bps);
@@ -105,8 +109,8 @@ EpochVector<std::int64_t> SpareBackhaul::compute_gateway_rates(AccessNodeId node
     for (const EpochSpan settled : get_settled_epochs(node, to_id<GatewayId>(index)))
       rates_bps.add_value(settled, to_rate_limit(context_.network.gateways[index].capacity_bps));
   }
-  EpochVector<std::int64_t> remote_rates_bps = compute_remote_rates(node, epochs);
-  const Window& window = load_window(epochs.start);
+  Window& window = load_window(epochs.start, priority);
+  EpochVector<std::int64_t> remote_rates_bps = compute_remote_rates(window, node, epochs);
   for (const auto& [other, held_bps] : window.bent_pipe_rates_bps) {
     if (other == node) continue;
     const EpochSet& shared = get_shared_epochs(node, other);

@@ -7,8 +7,9 @@
 namespace skylease::checker {
 
 /// What the gateways of an access node leave for its floors, whatever the leases were. The result
-/// is a lower bound: all floors of each bent pipe that sees one of those gateways count against
-/// them, and those floors of other nodes that the remaining gateways cannot carry. Not thread-safe.
+/// is a lower bound: the floors of each bent pipe that sees one of those gateways count against
+/// them, and those floors of other nodes that the remaining gateways cannot carry. Floors below
+/// the waiting user's `priority` do not count. Not thread-safe.
 class SpareBackhaul {
  public:
   SpareBackhaul(const RunContext& context, const HeldUnitStore& held_units)
@@ -20,7 +21,8 @@ class SpareBackhaul {
            context_.network.get_payload(node).feeder_bps;
   }
   /// `epochs` are within one window.
-  EpochVector<std::int64_t> compute_gateway_rates(AccessNodeId node, EpochSpan epochs);
+  EpochVector<std::int64_t> compute_gateway_rates(AccessNodeId node, EpochSpan epochs,
+                                                  int priority);
   std::int64_t get_feeder_bps(AccessNodeId node) const {
     return to_rate_limit(context_.network.get_payload(node).feeder_bps);
   }
@@ -35,10 +37,11 @@ class SpareBackhaul {
     std::map<GatewayId, EpochSet> common_epochs;
   };
 
-  Window& load_window(Epoch epoch);
+  Window& load_window(Epoch epoch, int priority);
   const EpochSet& get_common_epochs(Window& window, GatewayId gateway);
   /// Returns the capacity that `node` cannot use, but all nodes with inter-satellite links can.
-  EpochVector<std::int64_t> compute_remote_rates(AccessNodeId node, EpochSpan epochs);
+  EpochVector<std::int64_t> compute_remote_rates(Window& window, AccessNodeId node,
+                                                 EpochSpan epochs);
   /// Returns the epochs in which `node` had the time to lease from `gateway`.
   const EpochSet& get_settled_epochs(AccessNodeId node, GatewayId gateway);
   /// Returns the epochs in which `other` can hold leases at a gateway that `node` sees.
@@ -46,7 +49,7 @@ class SpareBackhaul {
 
   const RunContext& context_;
   const HeldUnitStore& held_units_;
-  std::map<Epoch, Window> windows_;
+  std::map<std::pair<Epoch, int>, Window> windows_;  ///< By first epoch and priority.
   std::map<std::pair<AccessNodeId, GatewayId>, EpochSet> settled_epochs_;
   std::map<std::pair<AccessNodeId, AccessNodeId>, EpochSet> shared_epochs_;
 };

@@ -38,6 +38,25 @@ EpochSet find_fault_epochs(const RunContext& context, NodeAddress node) {
   return epochs;
 }
 
+/// The other replicas stand in for one that is dead or paused, so only its failure and its return
+/// are causes.
+EpochSet find_region_fault_epochs(const RunContext& context, RegionId region) {
+  EpochSet epochs = get_overlapped_epochs(context.no_quorum_times[to_index(region)] &
+                                          TimeSpan{Time{}, context.history.summary.end});
+  for (const ControllerId replica : context.network.get_region(region).replicas) {
+    for (const FaultRecord* fault : context.connectivity.get_faults(to_address(replica))) {
+      const EpochSpan span = get_fault_epochs(context, *fault);
+      if (fault->action == "kill" || fault->action == "pause") {
+        epochs.add_span({span.start, span.start + 1});
+        epochs.add_span({span.end - 1, span.end});
+      } else {
+        epochs.add_span(span);
+      }
+    }
+  }
+  return epochs;
+}
+
 /// Returns those of `epochs` in which `node` has a signal for the user of `channel`.
 EpochSet select_signal_epochs(const UserChannel& channel, AccessNodeId node,
                               const EpochSet& epochs) {
@@ -126,10 +145,44 @@ EpochSet find_faulty_epochs(const UserTimeline& user) {
                                    find_fault_epochs(context, to_address(node)) & context.epochs);
   }
   for (const TileSpan& span : user.channel.get_path().tile_spans) {
-    for (const auto& [region, owned] : list_tile_owners(context, span.tile, span.epochs)) {
-      for (const ControllerId replica : context.network.get_region(region).replicas)
-        epochs |= find_fault_epochs(context, to_address(replica)) & owned;
+    for (const auto& [region, owned] : list_tile_owners(context, span.tile, span.epochs))
+      epochs |= find_region_fault_epochs(context, region) & owned;
+  }
+  return epochs;
+}
+
+/// Returns those of `epochs` in which the user is within none of its bookings.
+EpochSet select_unbooked_epochs(const UserTimeline& user, const EpochSet& epochs) {
+  if (!user.bookings.has_bookings()) return epochs;
+  EpochSet unbooked;
+  for (const auto [start, end] : epochs) {
+    for (Epoch epoch = start; epoch < end; ++epoch) {
+      if (!user.bookings.find_booked_epoch(epoch)) unbooked.add_span({epoch, epoch + 1});
     }
+  }
+  return unbooked;
+}
+
+/// Returns the epochs in which the user has stayed beyond a booking. A request that a booking
+/// covers is not tested for that time, and the next bookings have the capacity.
+EpochSet find_overstayed_epochs(const UserTimeline& user) {
+  if (!user.bookings.has_bookings()) return {};
+  const EpochSet unbooked = select_unbooked_epochs(user, user.guaranteed);
+  EpochSet overstayed;
+  for (const EpochSpan admitted : user.guaranteed) {
+    const EpochSet booked = EpochSet(admitted) - unbooked;
+    if (!booked.is_empty()) overstayed |= unbooked & EpochSpan{booked.begin()->start, admitted.end};
+  }
+  return overstayed;
+}
+
+/// Returns the epochs of the fades that exceed, or that are within, the margin of an admission.
+EpochSet find_faded_epochs(const UserTimeline& user, bool exceeds_margin) {
+  const double margin_db = user.context.scenario.tunables.fade_margin_db;
+  EpochSet epochs;
+  for (const auto& [faded, tile, fade] : user.channel.get_path().segments) {
+    if (fade != Fade{} && (fade.blocked || fade.rain_loss_db > margin_db) == exceeds_margin)
+      epochs.add_span(faded);
   }
   return epochs;
 }
@@ -137,11 +190,9 @@ EpochSet find_faulty_epochs(const UserTimeline& user) {
 /// Returns the epochs in which the minimum of `user` can need more than its admission has tested.
 EpochSet find_own_causes(const UserTimeline& user) {
   EpochSet epochs = find_faulty_epochs(user);
-  epochs |= find_moved_epochs(user);
+  epochs |= select_unbooked_epochs(user, find_moved_epochs(user));
   epochs |= user.guaranteed - user.usable;
-  for (const PathSegment& segment : user.channel.get_path().segments) {
-    if (segment.fade != Fade{}) epochs.add_span(segment.epochs);
-  }
+  epochs |= find_faded_epochs(user, /*exceeds_margin=*/true);
   for (const auto& [ranked, rank] : user.admission.ranks)
     epochs.add_span(
         ranked.clip_to({rank.admission_epoch + tested_epochs, user.context.epochs.end}));
@@ -170,21 +221,28 @@ void Suspensions::add_user(const UserTimeline& user, const std::vector<LinkDrop>
       causes_by_node_[grant.access_node].transient_epochs |= extend_causes(recovery & epochs);
   }
   if (!user.has_minimum()) return;
-  const EpochSet causes = extend_causes(find_own_causes(user));
+  Causes causes{extend_causes(find_own_causes(user)),
+                extend_causes(find_faded_epochs(user, /*exceeds_margin=*/false))};
   add_grants(user, causes);
+  // An overstayer ranks behind the bookings, and counts in the test of every other admission.
+  causes.epochs |= extend_causes(find_overstayed_epochs(user));
   for (const EpochSpan epochs : get_lost_minimum_epochs(user) & user.suspended) {
-    if (EpochSet uncaused = EpochSet(epochs) - causes; !uncaused.is_empty()) {
+    EpochSet uncaused = EpochSet(epochs) - causes.get_explained_epochs(epochs.start);
+    if (!uncaused.is_empty()) {
       suspensions_.push_back(
           {user.id, epochs, std::move(uncaused), user.get_min_rate_bps(epochs.start)});
     }
   }
 }
 
-void Suspensions::add_grants(const UserTimeline& user, const EpochSet& cause_epochs) {
+void Suspensions::add_grants(const UserTimeline& user, const Causes& causes) {
   for (const GrantRecord& grant : user.records.grants) {
     const EpochSpan epochs{grant.start_epoch, grant.end_epoch + cause_effect_epochs};
-    if (grant.units.unit_count > 0 && cause_epochs.overlaps_span(epochs))
-      causes_by_node_[grant.access_node].epochs |= cause_epochs & epochs;
+    if (grant.units.unit_count > 0 &&
+        (causes.epochs.overlaps_span(epochs) || causes.transient_epochs.overlaps_span(epochs))) {
+      causes_by_node_[grant.access_node].merge_causes(
+          {causes.epochs & epochs, causes.transient_epochs & epochs});
+    }
   }
 }
 

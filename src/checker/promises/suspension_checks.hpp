@@ -33,12 +33,12 @@ class Suspensions {
     EpochSet get_explained_epochs(Epoch start) const;
 
     EpochSet epochs;
-    /// Of first units and lags. An oversold area and a busy machine have those all the time, so
-    /// they explain only the start of a suspension.
+    /// Of first units, lags and rain within the fade margin. An oversold area and a busy machine
+    /// can have those all the time, so they explain only the start of a suspension.
     EpochSet transient_epochs;
   };
 
-  void add_grants(const UserTimeline& user, const EpochSet& cause_epochs);
+  void add_grants(const UserTimeline& user, const Causes& causes);
   /// Returns the epochs in which the user shares an access node with a cause.
   EpochSet find_area_causes(const RunContext& context, Visibility& visibility,
                             const Suspension& suspension) const;
