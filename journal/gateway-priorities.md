@@ -13,5 +13,4 @@ The losing node's leases fall 10 epochs ahead, which gives its floors the usual 
 
 **Test.** In `BackhaulTest.FullGatewayServesTheHigherPriorityOfAnotherNode`, two of three gateways fail. Without the new rates, 5 of 15 minimums of priority 2 are unserved 3 s later; with them, none.
 
-**Limits.** Leases are irrevocable, so a preemption takes about 1 s. A node asks no further gateway that is full. The checker still counts all floors of other nodes as needed,
-so it would not notice a priority that waits.
+**Limits.** Leases are irrevocable, so a preemption takes about 1 s. A node asks no further gateway that is full.

@@ -25,7 +25,7 @@ The session replaces most amendments. A region is the only writer of its charges
 | A departure stays charged until the destination reports that version | Until it answers an inquiry. Comparing versions leaves a charge for ever if the destination has lost its log, or if the entry is the redirect of a released minimum |
 
 One rule is new. A new leader of the registry does not know the regions' terms, so a deposed leader could state an old ledger and end its successor's holds. A region therefore confirms its leadership
-after call 0 (`WEAKEN_NO_CONFIRMATION`). The rewritten `holds.pml` has 223,019 to 355,325 states in its three configurations, and each of its ten weakened variants fails. It omits a region's `recover`, tiles, and ledgers of several pages.
+after call 0 (`WEAKEN_NO_CONFIRMATION`). The rewritten `holds.pml` has 52,606 to 355,325 states in its five configurations, two of them with a move and with a region's `recover`, and each weakened variant fails. It omits ledgers of several pages, and a `recover` that undoes a transfer.
 
 Calls need no acknowledgement of their rows: any failure ends the session, and the next one states everything. Only a verdict waits for a commit.
 

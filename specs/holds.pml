@@ -5,8 +5,9 @@
  * repeatedly. Requests reach only the region that holds the user, as in customers.pml.
  *
  * 1. The registry charges at least the user's admitted rate. After its own `recover` it may first
- *    read the ledgers, and admits nothing meanwhile.
- * 2. From every state, once transfers end and messages arrive, it charges exactly that rate. */
+ *    read the ledgers, and admits nothing meanwhile. After a region's, it may await its next call.
+ * 2. From every state, once transfers end and messages arrive, it charges exactly that rate, in
+ *    the user's tile. */
 
 #ifndef MAX_SEQUENCE
 #define MAX_SEQUENCE 2
@@ -25,6 +26,13 @@
 #ifndef MAX_REGISTRY_TERM
 #define MAX_REGISTRY_TERM 0
 #endif
+#ifndef MAX_MOVES
+#define MAX_MOVES 0
+#endif
+/* Needs MAX_TRANSFERS=0, because the model lacks the repair of a user that two ledgers serve. */
+#ifndef MAX_REGION_RECOVERIES
+#define MAX_REGION_RECOVERIES 0
+#endif
 #define REGIONS 2
 #define MAX_RATE 2
 #define MAX(first, second) ((first) > (second) -> (first) : (second))
@@ -32,7 +40,7 @@
 mtype = { admitted, transferring, transferred, sent, held, report, request, verdict };
 
 /* A released or refused user is `admitted` with rate 0. */
-typedef Entry { mtype state = admitted; byte sequence, transfer_count, rate }
+typedef Entry { mtype state = admitted; byte sequence, transfer_count, rate, tile }
 
 /* A region's leader. `request_state` is 0, `sent` or `held`. */
 typedef Client {
@@ -65,7 +73,11 @@ byte registry_term;
 bool is_complete = true;
 
 Message held_message, empty_message;
-byte transfer_count, call_count, session_end_count;
+byte transfer_count, call_count, session_end_count, move_count, region_recovery_count;
+
+/* The copy of the ledger that a region's `recover` returns to. */
+Entry backup;
+bool is_recovery_unreported;
 
 /* Scratch variables, 0 between steps. */
 Message message;
@@ -84,7 +96,8 @@ inline copy_entry(source, target) {
   target.state = source.state;
   target.sequence = source.sequence;
   target.transfer_count = source.transfer_count;
-  target.rate = source.rate
+  target.rate = source.rate;
+  target.tile = source.tile
 }
 
 inline copy_message(source, target) {
@@ -123,6 +136,10 @@ inline apply_charge() {
   :: IS_DEPARTURE(message.entry) -> copy_entry(empty_message.entry, CHARGE)
 #endif
   :: message.entry.rate == 0 -> copy_entry(empty_message.entry, CHARGE)
+#ifdef WEAKEN_CHARGE_NEEDS_NEW_VERSION
+  /* A move keeps the version, and `recover` lowers it. */
+  :: CHARGE.rate > 0 && VERSION(message.entry) <= VERSION(CHARGE)
+#endif
   :: else -> copy_entry(message.entry, CHARGE)
   fi;
   if
@@ -139,6 +156,7 @@ inline handle_call() {
     SESSION.next_number = message.number + 1;
     apply_charge();
     SESSION.has_read_ledger = true;
+    is_recovery_unreported = is_recovery_unreported && message.region != home_region;
 #ifdef WEAKEN_ADMIT_BEFORE_READING
     is_complete = true;
 #endif
@@ -248,6 +266,7 @@ inline settle_user() {
     }
   }
   assert(is_complete && charges[home_region].rate == HOME.rate);
+  assert(HOME.rate == 0 || charges[home_region].tile == HOME.tile);
   assert(charges[1 - home_region].rate == 0)
 }
 
@@ -287,6 +306,21 @@ inline run_user() {
     transfer_count++;
     HOME.transfer_count = transfer_count;
     HOME.state = transferring
+  :: HOME.state == admitted && HOME.rate > 0 && move_count < MAX_MOVES ->
+    move_count++;
+    HOME.tile++;
+    end_request(HOME_CLIENT)
+  :: region_recovery_count < MAX_REGION_RECOVERIES -> d_step { copy_entry(HOME, backup) }
+  :: region_recovery_count < MAX_REGION_RECOVERIES ->
+    d_step {
+      region_recovery_count++;
+      copy_entry(backup, HOME);
+      is_recovery_unreported = true;
+#ifndef WEAKEN_RECOVERY_KEEPS_SESSION
+      end_request(HOME_CLIENT);
+      open_session(home_region)
+#endif
+    }
   :: registry_term < MAX_REGISTRY_TERM -> d_step { start_registry_term() }
   :: registry_term < MAX_REGISTRY_TERM ->
     d_step {
@@ -346,7 +380,7 @@ init {
        skip;
        d_step {
          copy_message(empty_message, message);
-         assert(!is_complete || CHARGED_RATE >= HOME.rate)
+         assert(!is_complete || is_recovery_unreported || CHARGED_RATE >= HOME.rate)
        }
      }
   :: d_step { settle_user() }; break

@@ -6,7 +6,7 @@
 
 **Missing invariant.** The minimums that were acknowledged at their present positions fit after the loss of any one access node.
 
-**Fix.** At three epochs, each set of beams is tested against the users that see no other beam, with one solution of the dual program. It uses no code of the forecast.
+**Fix.** At three epochs at first, and now every 5 s up to 24 times, each set of beams is tested against the users that see no other beam, with one solution of the dual program. It uses no code of the forecast.
 
 The same test is repeated after a loss of `fade_margin_db`, with a tolerance of 5%: `test_check_finds_admissions_beyond_the_fade_margin`.
 

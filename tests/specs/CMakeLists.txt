@@ -60,5 +60,10 @@ skylease_add_model_test(holds holds
 skylease_add_model_test(holds_with_transfers holds
   BOUNDS MAX_SEQUENCE=1 MAX_TRANSFERS=2 MAX_SESSION_ENDS=0 MAX_REGISTRY_TERM=1
   WEAKENED DEPARTURE_ENDS_CHARGE READING_OMITS_DEPARTURES ADMIT_BEFORE_READING)
+skylease_add_model_test(holds_with_moves holds BOUNDS MAX_MOVES=1 MAX_SESSION_ENDS=0
+  WEAKENED CHARGE_NEEDS_NEW_VERSION)
+skylease_add_model_test(holds_with_region_recovery holds
+  BOUNDS MAX_REGION_RECOVERIES=1 MAX_SESSION_ENDS=0
+  WEAKENED CHARGE_NEEDS_NEW_VERSION RECOVERY_KEEPS_SESSION)
 skylease_add_model_test(holds_with_failovers holds BOUNDS MAX_SEQUENCE=1 MAX_REGISTRY_TERM=1
   WEAKENED NO_CONFIRMATION)
