@@ -52,6 +52,40 @@ TEST_F(AdmissionAnswerTest, MinimumIsProtectedWhileAGatewayFails) {
   }
 }
 
+TEST(AdmissionAnswer, WaitForAHoldPostponesTheRepeatsOfARequest) {
+  // Only a generated user sends its requests by radio.
+  constexpr Time arrival = 8s;
+  Scenario scenario = make_minimum_deployment().scenario;
+  PopulationSpec late_user = scenario.populations.front();
+  late_user.name = "late";
+  late_user.count = 1;
+  late_user.min_rate_share = 1;
+  late_user.arrival_s = {to_seconds(arrival), to_seconds(arrival)};
+  scenario.populations.insert(scenario.populations.begin(), late_user);
+  MinimumCluster cluster{Deployment(std::move(scenario))};
+  const auto read_metric = [&](const char* name) {
+    const TerminalHostId host = cluster.deployment.network.get_terminal_host(UserId{0});
+    return cluster.get_node(to_address(host)).get_metrics().at(name);
+  };
+  const auto command_registry = [&](MinimumCluster::Operation operation) {
+    for (const NodeAddress replica : cluster.list_nodes(Role::registry))
+      cluster.cluster.execute_command({operation, replica});
+  };
+  cluster.cluster.run_until(arrival - 1ms);
+  command_registry(MinimumCluster::Operation::pause);
+  const double initial_request_count = read_metric("requests_total");
+  const double initial_user_count = read_metric("admitted_users");
+  constexpr Duration wait = 1900ms;
+  cluster.run_for(wait);
+  ASSERT_EQ(read_metric("admitted_users"), initial_user_count);
+  const double request_count = read_metric("requests_total") - initial_request_count;
+  EXPECT_GT(request_count, 0);
+  EXPECT_LT(request_count, wait / request_repeat_interval);
+  command_registry(MinimumCluster::Operation::resume);
+  cluster.run_for(3s);
+  EXPECT_EQ(read_metric("admitted_users"), initial_user_count + 1);
+}
+
 TEST(AdmissionAnswer, SingleLinkCanRaiseAMinimumThatFillsMostOfItsCell) {
   for (const char* second_cell : {"", "{ lat_deg = 50.01, lon_deg = 0 }"}) {
     MinimumCluster cluster(

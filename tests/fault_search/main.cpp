@@ -50,6 +50,8 @@ std::string generate_class_scenario(std::string_view class_name, std::uint64_t s
   }
   if (class_name == "payloads")
     return add_random_payloads(generate_small_scenario(seed, max_fault_count), seed);
+  if (class_name == "payloads-backhaul")
+    return add_payloads_with_small_gateways(generate_small_scenario(seed, max_fault_count), seed);
   if (class_name == "payloads-uplink")
     return add_random_payloads(generate_small_scenario(seed, max_fault_count), seed,
                                /*has_uplink=*/true);
@@ -138,12 +140,13 @@ void add_options(CLI::App& app, Arguments& arguments) {
   CLI::Option* class_option =
       app.add_option("--class", arguments.class_names, "Scenario classes; each is reported apart")
           ->delimiter(',')
-          ->check(CLI::IsMember(
-              {"small",           "low-limits",      "clocks",          "no-fault",
-               "single",          "several",         "starved",         "overload",
-               "dense",           "backhaul",        "backhaul-single", "payloads",
-               "payloads-single", "payloads-uplink", "uplink",          "uplink-single",
-               "bookings",        "bookings-single", "contracts",       "contracts-single"}));
+          ->check(
+              CLI::IsMember({"small",           "low-limits",        "clocks",          "no-fault",
+                             "single",          "several",           "starved",         "overload",
+                             "dense",           "backhaul",          "backhaul-single", "payloads",
+                             "payloads-single", "payloads-backhaul", "payloads-uplink", "uplink",
+                             "uplink-single",   "bookings",          "bookings-single", "contracts",
+                             "contracts-single"}));
   app.add_option("--seed", arguments.first_seed, "First seed");
   CLI::Option* count_option =
       app.add_option("--count", arguments.seed_count, "Number of seeds per class")

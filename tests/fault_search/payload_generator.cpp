@@ -18,12 +18,15 @@ class PayloadGenerator : ScenarioWriter {
  public:
   explicit PayloadGenerator(std::uint64_t seed) : ScenarioWriter(Random(seed, random_stream)) {}
 
-  std::string extend_scenario(const std::string& toml, std::uint64_t seed) {
+  std::string extend_scenario(const std::string& toml, std::uint64_t seed,
+                              bool has_small_gateways = false) {
     std::array<double, 2> bandwidths_mhz{};
     for (double& bandwidth_mhz : bandwidths_mhz)
       bandwidth_mhz =
           random_.draw_bernoulli(0.8) ? draw_log_uniform(10, 800) : Bandwidth{}.get_mhz();
-    if (random_.draw_bernoulli(0.5)) {
+    if (has_small_gateways) {
+      text_ = add_backhaul_limits(toml, seed);
+    } else if (random_.draw_bernoulli(0.5)) {
       // Cells have the default bandwidth.
       text_ = add_backhaul_limits(
           toml, seed, std::max(Bandwidth::from_mhz(std::ranges::max(bandwidths_mhz)), Bandwidth{}));
@@ -88,6 +91,10 @@ std::string add_random_payloads(const std::string& toml, std::uint64_t seed, boo
   generator.extend_scenario(boost::regex_replace(add_uplink_terms(toml, seed), type_line, ""),
                             seed);
   return generator.add_uplink_keys();
+}
+
+std::string add_payloads_with_small_gateways(const std::string& toml, std::uint64_t seed) {
+  return PayloadGenerator(seed).extend_scenario(toml, seed, /*has_small_gateways=*/true);
 }
 
 }  // namespace skylease::fault_search

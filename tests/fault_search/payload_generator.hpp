@@ -12,4 +12,8 @@ namespace skylease::fault_search {
 std::string add_random_payloads(const std::string& toml, std::uint64_t seed,
                                 bool has_uplink = false);
 
+/// The same, always with limits, and without scaling the lowest one to the widest payload. A
+/// gateway can then carry as little as five units.
+std::string add_payloads_with_small_gateways(const std::string& toml, std::uint64_t seed);
+
 }  // namespace skylease::fault_search
