@@ -300,6 +300,25 @@ TEST_F(DisplacementTest, RankIsPriorityThenLatestAdmissionEpoch) {
   EXPECT_EQ(count_violations(), Counts{});
 }
 
+TEST_F(DisplacementTest, PriorityThatIsRaisedAgainAtOnceStillPermitsAPreemption) {
+  plants_shortage = true;
+  const auto plant_priority = [this](Time time, std::uint8_t priority) -> AdmissionRecord& {
+    add_event(0, time, admitted);
+    admissions.back().priority = priority;
+    return admissions.back();
+  };
+  for (AdmissionRecord& row : admissions) row.priority = 3;
+  revoke_grant();
+  AdmissionRecord& lowered = plant_priority(9880ms, 1);
+  AdmissionRecord& raised = plant_priority(9990ms, 3);
+  add_event(0, 10s, suspended);
+  add_successor(units_per_beam, 3s).priority = 2;
+  EXPECT_EQ(count_violations()["displaced_minimum"], 0);
+  lowered.time -= 300ms;
+  raised.time -= 300ms;
+  EXPECT_EQ(count_violations()["displaced_minimum"], 1);
+}
+
 TEST_F(DisplacementTest, PreemptorKeepsItsRankForTwoEpochs) {
   plants_shortage = true;
   revoke_grant();

@@ -36,9 +36,12 @@ GrantTotals sum_grants(const auto& grants, const GrantRecord& example) {
 /// Returns the lowest rank that an access node can have known for the user in the map of `epoch`.
 Rank find_lowest_rank(const UserTimeline& user, Epoch epoch) {
   const EpochSpan epochs{epoch - rank_delay_epochs, epoch + rank_delay_epochs};
-  return std::ranges::max(find_overlapping(user.admission.ranks, epochs), &Rank::is_higher_than,
-                          &RankSpan::rank)
-      .rank;
+  Rank lowest = std::ranges::max(find_overlapping(user.admission.ranks, epochs),
+                                 &Rank::is_higher_than, &RankSpan::rank)
+                    .rank;
+  for (const RankSpan& superseded : find_overlapping(user.admission.superseded_ranks, epochs))
+    lowest = std::ranges::max(lowest, superseded.rank, &Rank::is_higher_than);
+  return lowest;
 }
 
 /// Returns true if the `inside` grants on `beam` and the `outside` grants on other beams carry

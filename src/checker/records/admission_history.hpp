@@ -34,6 +34,9 @@ struct AdmissionHistory {
   TimeSet unentitled_times;
   /// Empty without an acknowledgement. Otherwise the spans are adjacent and cover all epochs.
   std::vector<RankSpan> ranks;
+  /// Ranks that were replaced before their span began, each with the first epoch of that span.
+  /// An access node can have used them all the same.
+  std::vector<RankSpan> superseded_ranks;
   TermsHistory terms;
   std::vector<Exchange> exchanges;
   /// The waits of requests that were due and never sent. `overloaded` answers only these.

@@ -5,7 +5,7 @@ from expected_failure import mark_known_issue
 from search_replay import assert_seed_passes
 
 SEEDS = [("no-fault", 9100001), ("low-limits", 3866), ("uplink-single", 46), ("uplink-single", 50),
-         *(("single", seed) for seed in (5500053, 9100066, 9100108, 9400809, 9700686, 9800023)),
+         *(("single", seed) for seed in (5500053, 9100066, 9400809, 9700686, 9800023)),
          *(("several", seed) for seed in (5238, 4100364, 5500007, 9400457, 9700517, 9800254))]
 SEEDS += [("backhaul", 13000657), ("payloads", 13000726), ("payloads", 13000909),
           ("uplink", 13000695), ("contracts", 20052),
