@@ -1,6 +1,6 @@
 # Idle users stay on a satellite that keeps pausing
 
-**Open.** An independent model tester found it on real processes. It is a regression of [mass recovery](../mass-recovery.md), which keeps the links to a late access node.
+An independent model tester found it on real processes. It is a regression of [mass recovery](../mass-recovery.md), which keeps the links to a late access node.
 
 ## How it showed
 
@@ -26,6 +26,26 @@ The missing rule is that a node that is late *alone* has failed. But one slow ma
 
 The last was withdrawn, because it is partial, and neither the fault search nor an overload has run with it. Kept links were not undone, since without them minimums lose service under a CPU shortage.
 
-## Test
+## Fix
 
-`tests/fault_search/known_failures/idle_users_stay_on_a_pausing_satellite.toml` is expected to fail.
+A gap of over two epochs between the send times of a node's maps is a drop, unless the host is congested, a quarter of its maps are late, or four nodes have paused.
+After a second such pause within 1 s, the node *keeps pausing* until it has run for 1 s. It is then suspected, gets no requests for turns, and its standbys yield their slots.
+Its return restarts no attempt, and its recoveries have no budget. Its links and floors are still kept, so a user without another node loses nothing.
+
+Each return had restarted the attempts of waiting users, which therefore never reached the one that claims a new standby. With that left in, 5,056 `slow_restore` remained.
+
+| `slow_restore` in a simulation | 074e11e7 | Fixed, four seeds each |
+|---|---|---|
+| 14 pauses of 250 ms: one link; three links | 8,848; 11,123 | 0 |
+| The same with 40,000 users and two links | 45,165 | 0 |
+| Five pauses of 350 ms and a kill | 1,242 | 0 |
+| Five pauses of 300 ms, 700 ms apart | 1,892 | 0 |
+
+The first version displaced three single-link minimums when they returned to the node. Its maps still left 150 ms early, so one replaced the waiting link's grant before the old link had freed the slot.
+A terminal now keeps a durable floor until that advance is under 85 ms.
+
+**Cost.** One node that keeps pausing makes the idle users that keep a standby on it request turns elsewhere after each pause.
+
+## Tests
+
+In `tests/fault_search/regressions/`: `idle_users_stay_on_a_pausing_satellite`, `standbys_stay_on_a_pausing_satellite` and `single_link_returns_to_advanced_maps`.

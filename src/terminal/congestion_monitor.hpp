@@ -47,6 +47,10 @@ class CongestionMonitor {
   bool is_congested() const { return clock_.get_time() < congestion_end_; }
   /// The node keeps returning from short silences.
   bool is_late(const NodeState& node) const { return clock_.get_time() < node.lateness_end; }
+  /// Leaving a late node would only make others late, unless it is the only one that pauses.
+  bool is_worth_awaiting(const NodeState& node) const {
+    return is_late(node) && !node.keeps_pausing;
+  }
   /// The node's maps keep being late, and so was the last. A grant of one epoch would probably be
   /// void, and its request would delay the maps of minimums.
   bool is_saturated(const NodeState& node) const {

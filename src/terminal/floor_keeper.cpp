@@ -218,8 +218,15 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
   };
   // A notice for the remaining floors could arrive too late to take the others back.
   std::optional<bool> has_guarantees;
+  // A much earlier map can replace the grant of a waiting link before its slot is free.
+  const auto can_miss_switch = [&](const FloorView& view) {
+    return view.link && !view.link->held && view.expected_bps > 0 &&
+           nodes_.get_node(view.node).map_advance > epoch_duration - (max_map_lead - min_map_lead);
+  };
   const auto may_end = [&](const FloorView& view) {
     if (!needs_floors || view.get_serving_bps() == 0) return true;
+    if (view.working_bps > 0 && view.is_durable && std::ranges::any_of(floors, can_miss_switch))
+      return false;
     if (!has_guarantees) has_guarantees = claimer_.require_guarantees(terminal, floors, parts);
     return *has_guarantees;
   };

@@ -67,7 +67,7 @@ bool GroupClaimer::has_late_link(const Terminal& terminal,
                                  const CongestionMonitor& congestion) const {
   return std::ranges::any_of(terminal.links, [&](const Link& link) {
     const NodeState& node = nodes_.get_node(link.node);
-    return link.held && node.is_serving() && congestion.is_saturated(node);
+    return link.held && node.is_serving() && !node.keeps_pausing && congestion.is_saturated(node);
   });
 }
 
@@ -75,7 +75,8 @@ bool GroupClaimer::try_request_unlinked_turns(const Terminal& terminal, unsigned
                                               const CongestionMonitor& congestion) {
   const auto is_live = [&](const Link& link) {
     const NodeState& node = nodes_.get_node(link.node);
-    return link.held && (is_running(node) || (node.is_serving() && congestion.is_late(node)));
+    return link.held &&
+           (is_running(node) || (node.is_serving() && congestion.is_worth_awaiting(node)));
   };
   const auto occupies_slot = [&](const Link& link) {
     return is_live(link) ||

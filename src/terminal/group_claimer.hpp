@@ -27,7 +27,7 @@ inline bool is_renewing(const NodeState& node) {
 
 /// True if the node serves, and any missing map is not overdue by enough to count as a silence.
 inline bool is_running(const NodeState& node) {
-  return node.is_serving() && !node.has_caused_recoveries;
+  return node.is_serving() && !node.has_caused_recoveries && !node.keeps_pausing;
 }
 
 /// Claims *turns* for idle terminals: one unit for one epoch on a standby link. One row of a

@@ -103,16 +103,16 @@ LinkTable::LinkClass LinkTable::classify_link(const Terminal& terminal, const Li
   using enum LinkClass;
   const Grant& grant = link.grant;
   const bool is_own_region = grant.region == terminal.admission.region;
-  if (const NodeState& node = nodes_.get_node(link.node);
-      !link.has_units() && !is_running(node) && !congestion_.is_late(node))
+  const NodeState& node = nodes_.get_node(link.node);
+  if (!link.has_units() && !is_running(node) && !congestion_.is_worth_awaiting(node))
     return silent_standby;
   if (!link.has_units() && grant.origin == GrantOrigin::restore && grant.cqi > 0 &&
-      !nodes_.get_node(link.node).map_overdue)
+      !node.map_overdue)
     return claimed_share;
   if (!link.has_units()) return is_own_region && grant.cqi > 0 ? reserving_standby : standby;
   const Epoch working_epochs = count_working_epochs(radio_, terminal.user, link.node,
                                                     grant.get_floor(), clock_.get_current_epoch());
-  if (nodes_.get_node(link.node).map_overdue || working_epochs == 0) return failing_units;
+  if (node.map_overdue || node.keeps_pausing || working_epochs == 0) return failing_units;
   if (grant.origin == GrantOrigin::protection) return copy;
   if (grant.floor.unit_count > 0)
     return working_epochs < claim_lead_epochs && !grant.floor.contended ? expiring_floor : floor;

@@ -161,6 +161,29 @@ bool MapReceiver::keeps_links(const NodeState& node) const {
          count_overdue_nodes().node_count >= congestion_.get_limits().widespread_node_count;
 }
 
+/// Returns true if the node paused before `map`, and no shared lack of CPU time explains that.
+/// Advanced maps can bridge a pause, which then shows only as a gap between their send times.
+bool MapReceiver::detect_isolated_pause(Session& session, const wire::GrantMap& map) {
+  NodeState& node = nodes_.get_node(session.node);
+  const Time sent{map.sent_us()};
+  const Time gap_start = std::exchange(session.last_send_time, sent);
+  const bool has_paused =
+      gap_start < sent - 2 * epoch_duration && map.withheld_map_count() == 0 && !node.users.empty();
+  const bool follows_pause = gap_start < node.pause_end + suspicion_duration;
+  const auto has_paused_recently = [&](const auto& entry) {
+    return nodes_.get_node(entry.first).pause_end > gap_start - suspicion_duration;
+  };
+  if (has_paused) node.pause_end = sent;
+  const bool is_isolated = has_paused && !congestion_.is_congested() &&
+                           !congestion_.has_overloaded_nodes() &&
+                           std::ranges::count_if(active_sessions_, has_paused_recently) <
+                               congestion_.get_limits().widespread_node_count;
+  const bool keeps_pausing = follows_pause && (has_paused ? is_isolated : node.keeps_pausing);
+  if (std::exchange(node.keeps_pausing, keeps_pausing) != keeps_pausing)
+    alerted_nodes_.push_back(session.node);
+  return is_isolated;
+}
+
 void MapReceiver::handle_timeout(Session& session) {
   NodeState& node = nodes_.get_node(session.node);
   if (!node.is_serving()) {
@@ -198,7 +221,7 @@ void MapReceiver::end_silence(Session& session) {
   if (!std::exchange(session.timeout_extended, false)) return;
   node.return_time = clock_.get_time();
   if (unserved_epochs == 0 ||
-      (session.expected_lateness && unserved_epochs <= max_stall_epochs &&
+      (session.expected_lateness && !node.keeps_pausing && unserved_epochs <= max_stall_epochs &&
        !stall_recoveries_.take_tokens(
            clock_.get_time(),
            std::ssize(node.users_with_units) + std::ssize(node.users) / turns_per_claim))) {
@@ -304,8 +327,9 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
   }
   // The stream loses no map, so a node that skips an epoch did not run.
   const Epoch skipped_epochs = map.epoch() - (session.last_epoch + 1 + map.withheld_map_count());
-  if (!node.users.empty() && skipped_epochs > 0) {
-    session.unserved_epochs += skipped_epochs;
+  const bool is_isolated_pause = !is_regression && detect_isolated_pause(session, map);
+  if (!node.users.empty() && (skipped_epochs > 0 || is_isolated_pause)) {
+    session.unserved_epochs += std::max<Epoch>(skipped_epochs, 1);
     node.contact_time = std::min(node.contact_time, previous_contact_time);
     if (session.timeout_extended) recoveries_.recover_grants_of_silence(session.node);
     handle_silence(session);
@@ -425,7 +449,7 @@ void MapReceiver::resume_service(Session& session, const MapHeader& header) {
   const bool has_returned =
       session.first_epoch == header.epoch && node.failure_time != initial_time;
   if (node.has_caused_recoveries || has_returned) node.resumption_time = clock_.get_time();
-  if (node.has_caused_recoveries) recoveries_.resume_users(node);
+  if (node.has_caused_recoveries && !node.keeps_pausing) recoveries_.resume_users(node);
   const bool was_silent = std::exchange(node.has_caused_recoveries, false) || node.map_overdue;
   if (was_silent) note_false_alarm(session);
   end_silence(session);

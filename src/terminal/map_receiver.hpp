@@ -61,10 +61,11 @@ class MapReceiver {
     Epoch received_epoch = initial_epoch;  ///< The highest of any part, applied or buffered.
     ReliableStream stream{radio_stream_timeouts};
     GrantAssembler grants;
-    Time last_map_time{};            ///< In running time.
-    bool timeout_extended = false;   ///< The node is silent, and its links are kept.
-    bool expected_lateness = false;  ///< At the last usable map.
-    Epoch unserved_epochs = 0;       ///< Since that map, as far as later maps prove it.
+    Time last_map_time{};                 ///< In running time.
+    Time last_send_time = infinite_time;  ///< Of the last map, by the clock of the node.
+    bool timeout_extended = false;        ///< The node is silent, and its links are kept.
+    bool expected_lateness = false;       ///< At the last usable map.
+    Epoch unserved_epochs = 0;            ///< Since that map, as far as later maps prove it.
     Time previous_silence_time = initial_time;
     /// The node does not serve, and the links that no review has ended are kept until then.
     Time link_end_time = infinite_time;
@@ -94,6 +95,7 @@ class MapReceiver {
   bool is_expired(Epoch epoch) const;
   OverdueNodes count_overdue_nodes() const;
   bool keeps_links(const NodeState& node) const;
+  bool detect_isolated_pause(Session& session, const wire::GrantMap& map);
   void start_recoveries(Session& session);
   void end_kept_links(Session& session);
   void drop_links(const NodeState& node);

@@ -41,11 +41,12 @@ struct NodeState {
   /// When maps last stopped, or an uplink through the node last had no receipt.
   Time failure_time = initial_time;
   bool probe_missed = false;
-  bool has_no_gateway = false;            ///< By the last map. The node still applies claims.
-  Time alert_time = initial_time;         ///< Since when `map_overdue` or `probe_missed` holds.
-  Time resumption_time = initial_time;    ///< When the node last served again after a failure.
-  bool beacon_missed = false;             ///< No message has arrived since a beacon was due.
-  bool has_caused_recoveries = false;     ///< Since its last usable map.
+  bool has_no_gateway = false;          ///< By the last map. The node still applies claims.
+  Time alert_time = initial_time;       ///< Since when `map_overdue` or `probe_missed` holds.
+  Time resumption_time = initial_time;  ///< When the node last served again after a failure.
+  bool beacon_missed = false;           ///< No message has arrived since a beacon was due.
+  bool keeps_pausing = false;           ///< Repeatedly, while the host's other nodes are punctual.
+  bool has_caused_recoveries = false;   ///< Since its last usable map.
   Time interruption_time = initial_time;  ///< When the node last stopped serving.
   /// When the host noticed the last silence through which it kept the node's links.
   Time silence_time = initial_time;
@@ -54,7 +55,8 @@ struct NodeState {
   /// By the last map, the node served until then. Links that ended earlier did not drop.
   Time contact_time = initial_time;
   Time lateness_end = initial_time;
-  Duration min_map_delay = 1h;  ///< Written by `CongestionMonitor::add_map_delay`.
+  Time pause_end = initial_time;  ///< The send time of the last map that followed a pause.
+  Duration min_map_delay = 1h;    ///< Written by `CongestionMonitor::add_map_delay`.
   boost::unordered_flat_set<UserId> users;
   boost::unordered_flat_set<UserId> users_with_units;
   /// The ends of recently removed links, oldest first. They can have dropped before the node
@@ -65,7 +67,7 @@ struct NodeState {
 
   bool is_serving() const { return end_reason == LinkEndReason::none; }
   /// The node has probably failed, so its terminals restore elsewhere.
-  bool is_suspected() const { return map_overdue || beacon_missed; }
+  bool is_suspected() const { return map_overdue || beacon_missed || keeps_pausing; }
   bool is_announcing() const { return is_serving() && !map_overdue && !users.empty(); }
   bool is_healthy() const { return is_serving() && !is_suspected() && !probe_missed; }
   /// True if the node has not renewed its grants for `epoch` or the one before.
