@@ -10,6 +10,8 @@ namespace {
 
 /// The next delay can exceed the recent ones, so the advance is a multiple of their lateness.
 constexpr int safety_factor = 2;
+/// A delay that equals the lead has no lateness, but its jitter and rounding make maps late.
+constexpr Duration min_margin = 5ms;
 /// From the start of a placement until a host has applied the map, per changed link.
 constexpr Duration time_per_link_update = 7us;
 /// The flight of a map, and its wait for the maps of other nodes.
@@ -36,9 +38,9 @@ void MapAdvance::begin_epoch(Duration timer_delay) {
   timer_delays_[index_] = timer_delay;
   const Duration lateness =
       get_second_highest(timer_delays_) + get_second_highest(delivery_delays_) - usual_lead_;
-  advance_ = std::clamp<Duration>(
-      std::max(safety_factor * lateness, advance_ - max_advance_decrease_per_epoch), 0ms,
-      max_map_advance);
+  advance_ = std::clamp<Duration>(std::max({safety_factor * lateness, lateness + min_margin,
+                                            advance_ - max_advance_decrease_per_epoch}),
+                                  0ms, max_map_advance);
   index_ = (index_ + 1) % timer_delays_.size();
   delivery_delays_[index_] = 0ms;
 }

@@ -20,11 +20,6 @@ bool has_end_with_role(const Envelope& envelope, Role role) {
   return envelope.source.role == role || envelope.destination.role == role;
 }
 
-bool is_radio_path(const Envelope& envelope) {
-  return has_end_with_role(envelope, Role::terminal_host) &&
-         has_end_with_role(envelope, Role::access_node);
-}
-
 bool is_inside_zone(const Network& network, const Envelope& envelope) {
   const std::optional<ZoneId> zone = find_zone(network, envelope.source);
   return zone && zone == find_zone(network, envelope.destination);
@@ -64,6 +59,11 @@ struct Impairments::PathConditions {
     reorder_delay = entry.has_reorder_us() ? Duration(entry.reorder_us()) : reorder_delay;
   }
 };
+
+bool is_radio_path(const Envelope& envelope) {
+  return has_end_with_role(envelope, Role::terminal_host) &&
+         has_end_with_role(envelope, Role::access_node);
+}
 
 NodeAddress get_next_hop(const Envelope& envelope, NodeAddress sender) {
   return get_adjacent_node(envelope, sender, envelope.destination);

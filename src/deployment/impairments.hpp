@@ -17,6 +17,8 @@ inline constexpr Duration min_hop_delay = 2ms;
 
 /// Returns the node that receives the datagram when `sender` sends `envelope`.
 NodeAddress get_next_hop(const Envelope& envelope, NodeAddress sender);
+/// True if `envelope` is between a terminal host and an access node.
+bool is_radio_path(const Envelope& envelope);
 
 /// The network as one node's transport sees it. All times are true times.
 class Impairments {

@@ -94,10 +94,11 @@ SimulationResult simulate_deployment(const Deployment& deployment,
   };
   const bool has_slow_cpu =
       std::ranges::count(scenario.faults, FaultAction::slow_cpu, &FaultSpec::action) > 0;
-  VirtualCluster cluster({deployment.network, node_factory, scenario.run.seed,
-                          options.output_directory, options.charges_work || has_slow_cpu,
-                          options.get_processing_time, options.get_run_time, options.cpu_groups},
-                         -startup_duration, options.thread_count);
+  VirtualCluster cluster(
+      {deployment.network, node_factory, scenario.run.seed, options.output_directory,
+       options.charges_work || has_slow_cpu, options.get_processing_time, options.get_run_time,
+       options.cpu_groups, options.added_radio_delay},
+      -startup_duration, options.thread_count);
   VirtualObserver observer(cluster);
   FaultSchedule schedule(deployment, observer);
   for (const NodeAddress address : deployment.nodes) {

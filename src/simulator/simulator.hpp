@@ -24,6 +24,7 @@ struct SimulationOptions {
   simulator::StallModel get_run_time;
   /// The roles that share CPUs. Any entry implies `charges_work`.
   std::vector<simulator::CpuGroupSpec> cpu_groups;
+  Duration added_radio_delay{};  ///< One way, as between the machines of a cluster.
   /// If set, returns the context that a starting node gets in place of the simulator's.
   std::function<NodeContext&(NodeAddress, NodeContext&)> wrap_context;
 };

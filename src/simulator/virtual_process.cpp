@@ -164,8 +164,9 @@ void VirtualProcess::handle_next_event() {
 void VirtualProcess::release_departures(Time end) {
   for (; get_next_departure_time() < end; departures_.pop_front()) {
     auto& [time, envelope, payload, segment_count] = departures_.front();
-    const Impairments::ArrivalTimes arrivals = impairments_.draw_arrival_times(envelope, time);
+    Impairments::ArrivalTimes arrivals = impairments_.draw_arrival_times(envelope, time);
     if (arrivals.empty()) continue;
+    if (is_radio_path(envelope)) arrivals.front() += environment_.added_radio_delay;
     for (std::size_t index = 0; index + 1 < arrivals.size(); ++index)
       outbox_.push_back({arrivals[index], address_, next_sequence_++, envelope, false, payload});
     outbox_.push_back(

@@ -45,6 +45,7 @@ struct Environment {
   ProcessingModel get_processing_time;   ///< If set, it adds to the time of the charged work.
   StallModel get_run_time;               ///< If empty, a node never waits for a CPU.
   std::vector<CpuGroupSpec> cpu_groups;  ///< Any entry implies `charges_work`.
+  Duration added_radio_delay{};
   std::shared_ptr<topology::SatelliteMeshCache> mesh_cache =
       std::make_shared<topology::SatelliteMeshCache>();
 };

@@ -108,7 +108,8 @@ void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim 
   // Under congestion a missing map is late, and a repeat would make it later.
   const Duration share_timeout =
       congestion_.is_congested() ? granted_claim_timeout : share_claim_timeout;
-  const Time expiry = clock_.get_time() + (has_floor ? claim_result_timeout : share_timeout);
+  const Time expiry = clock_.get_time() + (has_floor ? claim_result_timeout : share_timeout) +
+                      rooms_.get_round_trips().get_timeout_extension(node);
   ClaimState& state = states_[terminal.user];
   // Waiters can then claim the freed units for the first map that lacks them.
   if (const int unit_count = link ? count_freed_units(state, *link, claim) : 0; unit_count > 0)
@@ -164,6 +165,11 @@ void ClaimSender::add_rank_claim(UserId user, AccessNodeId node) {
       std::erase_if(rank_claims, [&](const RankClaim& claim) { return claim.node == node; }) > 0;
   if (!is_repeat) add_redundancy(node);
   rank_claims.push_back({node, get_next_request_time(), clock_.get_time() + rank_claim_timeout});
+}
+
+bool ClaimSender::can_use_guarantees(AccessNodeId node) const {
+  return rooms_.get_round_trips().get_timeout_extension(node) + 2 * room_query_interval <
+         first_map_offset + epoch_duration - last_map_offset;
 }
 
 ClaimState ClaimSender::update_state(const Terminal& terminal) {
@@ -223,6 +229,12 @@ bool ClaimSender::handle_reply(AccessNodeId node, const wire::ClaimReply& reply)
     return false;
   }
   unanswered_requests_.erase(node);
+  // These outcomes can also be notices, which follow no request.
+  const auto is_prompt = [](const ClaimResult& result) {
+    return result.outcome != ClaimOutcome::preempted && result.outcome != ClaimOutcome::full;
+  };
+  if (std::ranges::any_of(*results, is_prompt) && !nodes_.get_node(node).is_suspected())
+    rooms_.get_round_trips().add_sample(node, clock_.get_time() - Time{reply.request_us()});
   for (const ClaimResult& result : *results) apply_result(node, reply, result);
   return true;
 }

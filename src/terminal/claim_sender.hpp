@@ -100,6 +100,8 @@ class ClaimSender {
   void add_redundancy(AccessNodeId node) { set_transmission_count(node, 3); }
   /// Notes that the queued claim on `node` states a new rank, which must reach the node.
   void add_rank_claim(UserId user, AccessNodeId node);
+  /// False if the round trip to `node` is so long that each guarantee would expire before its use.
+  bool can_use_guarantees(AccessNodeId node) const;
   /// Forgets what maps show or has expired, schedules the next review, and returns the rest.
   ClaimState update_state(const Terminal& terminal);
   /// Returns false if `reply` is malformed.

@@ -100,7 +100,8 @@ bool FloorClaimer::require_guarantees(const Terminal& terminal, const FloorSet& 
   bool has_guarantees = true;
   for (const FloorPart& part : parts) {
     // On other beams, a preemption waits for grants of several epochs.
-    if (!floors.find_floor(part.node)->is_contended()) continue;
+    if (!floors.find_floor(part.node)->is_contended() || !claims_.can_use_guarantees(part.node))
+      continue;
     const auto request = std::ranges::find(requests, part.node, &GuaranteeRequest::node);
     if (request == requests.end())
       claim_floor(terminal, part.node, part.floor, std::nullopt, ClaimKind::replacement);

@@ -14,9 +14,10 @@ const BeamRoom* RoomCache::find_room(AccessNodeId node, BeamIndex beam) const {
 int RoomCache::get_claimed_units(AccessNodeId node, BeamIndex beam) const {
   const auto entry = entries_.find({node, beam});
   if (entry == entries_.end()) return 0;
+  const Duration lifetime = lifetime_ + round_trips_.get_timeout_extension(node);
   int unit_sum = 0;
   for (const auto& [request_time, unit_count] : entry->second.claimed_units) {
-    if (clock_.get_time() < request_time + lifetime_) unit_sum += unit_count;
+    if (clock_.get_time() < request_time + lifetime) unit_sum += unit_count;
   }
   return unit_sum;
 }
@@ -35,13 +36,15 @@ bool RoomCache::refresh_room(AccessNodeId node, BeamIndex beam, RegionId region)
   Entry& entry = entries_[{node, beam}];
   const Time now = clock_.get_time();
   if (now >= entry.last_query_time + room_query_interval) request_room(node, beam, region);
-  return now >= entry.reply_time + lifetime_ && now < entry.first_query_time + room_query_interval;
+  return now >= entry.reply_time + lifetime_ && now < entry.first_query_time + room_query_interval +
+                                                          round_trips_.get_timeout_extension(node);
 }
 
 void RoomCache::add_claim(AccessNodeId node, BeamIndex beam, int unit_count, Time request_time) {
   auto& claimed_units = entries_[{node, beam}].claimed_units;
   claimed_units.erase(claimed_units.begin(),
-                      claimed_units.lower_bound(request_time - max_lifetime_));
+                      claimed_units.lower_bound(request_time - max_lifetime_ -
+                                                round_trips_.get_timeout_extension(node)));
   claimed_units[request_time] += unit_count;
   revision_ += unit_count < 0;
 }

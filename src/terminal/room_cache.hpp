@@ -10,6 +10,7 @@
 #include "protocol/claim_rows.hpp"
 #include "protocol/messages.pb.h"
 #include "terminal/host_clock.hpp"
+#include "terminal/round_trip_table.hpp"
 
 namespace skylease::terminal {
 
@@ -60,6 +61,7 @@ class RoomCache {
   /// Returns false if `reply` is malformed.
   bool apply_reply(AccessNodeId node, const wire::ClaimReply& reply);
 
+  RoundTripTable& get_round_trips() { return round_trips_; }
   bool has_queries() const { return !queries_.empty(); }
   std::map<AccessNodeId, RoomQuery> take_queries();
   /// Rises whenever a room appears or its free units change.
@@ -79,6 +81,7 @@ class RoomCache {
   boost::unordered_flat_map<std::pair<AccessNodeId, BeamIndex>, Entry> entries_;
   std::map<AccessNodeId, BackhaulRoom> backhaul_rooms_;  ///< As recent as the rooms of the node.
   std::map<AccessNodeId, RoomQuery> queries_;
+  RoundTripTable round_trips_;
   std::uint64_t revision_ = 0;
   Duration lifetime_ = room_lifetime;
   Duration max_lifetime_ = room_lifetime;  ///< Since the last cleanup.

@@ -33,6 +33,8 @@ SimulationOptions parse_options(const std::string& toml) {
   for (const std::string& policy : list_line_values(toml, policy_prefix)) options.policy = policy;
   for (const std::string& text : list_line_values(toml, cpu_group_prefix))
     options.cpu_groups.push_back(simulator::parse_cpu_group(text));
+  for (const std::string& text : list_line_values(toml, radio_delay_prefix))
+    options.added_radio_delay = std::stoi(text) * 1ms;
   return options;
 }
 

@@ -21,6 +21,8 @@ inline constexpr std::string_view policy_prefix = "# policy: ";
 inline constexpr std::string_view charged_work_line = "# charge work";
 /// Each such comment line has one argument of `skylease simulate --shared-cpus`.
 inline constexpr std::string_view cpu_group_prefix = "# shared CPUs: ";
+/// Such a comment line gives the milliseconds that machines add to each radio datagram.
+inline constexpr std::string_view radio_delay_prefix = "# added radio delay in ms: ";
 /// A scenario with this comment line has one failure and no other cause of a shortage. It fails
 /// with `suspended_after_failure` if a protected minimum is suspended for over 2 s.
 inline constexpr std::string_view single_failure_line = "# single failure";

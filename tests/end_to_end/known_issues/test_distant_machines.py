@@ -7,7 +7,7 @@ from expected_failure import assert_promise, mark_known_issue, require_precondit
 from machine_network import MachineNetwork
 
 
-@mark_known_issue("claims assume a radio delay of 5 ms, also between distant machines")
+@mark_known_issue("the round trip between distant machines outlasts the guarantee of a floor")
 def test_minimums_use_spare_units_in_rain(program, tmp_path):
     fades = ", ".join(f"{{ start_s = {start_s}, end_s = {start_s + 5}, loss_db = 10, "
                       "area = { lat_deg = 0, lon_deg = 10, radius_km = 200 } }"
@@ -25,4 +25,5 @@ def test_minimums_use_spare_units_in_rain(program, tmp_path):
             machines["other"].directory, machines["victim"].directory)
         counts = {name: sum(report["violations"][name] for report in reports)
                   for name in ("unserved_minimum", "displaced_minimum")}
-        assert_promise(not any(counts.values()), counts)
+        assert counts["unserved_minimum"] == 0
+        assert_promise(counts["displaced_minimum"] == 0, counts)
