@@ -62,7 +62,7 @@ groups:
           summary: "The registry has no spare voting replica"
 
       - alert: SkyleaseControllerDiskFailing
-        expr: skylease_controller_disk_failing == 1
+        expr: skylease_controller_disk_failing == 1 or skylease_registry_disk_failing == 1
         for: 30s
         labels: {severity: warning}
         annotations:

@@ -72,6 +72,8 @@ tests:
     input_series:
       - series: 'skylease_controller_disk_failing{job="skylease", node="controller:3.0"}'
         values: 0x11 1x60
+      - series: 'skylease_registry_disk_failing{job="skylease", node="registry:3"}'
+        values: 0x11 1x60
     alert_rule_test:
       - {alertname: SkyleaseControllerDiskFailing, eval_time: 85s, exp_alerts: []}
       - alertname: SkyleaseControllerDiskFailing
@@ -79,6 +81,8 @@ tests:
         exp_alerts:
           - exp_labels: {job: skylease, severity: warning, node: "controller:3.0"}
             exp_annotations: {summary: "The disk of controller:3.0 is failing"}
+          - exp_labels: {job: skylease, severity: warning, node: "registry:3"}
+            exp_annotations: {summary: "The disk of registry:3 is failing"}
 
   - interval: 5s
     input_series:

@@ -29,8 +29,7 @@ constexpr Duration silent_scan_interval = 1s;
 constexpr Duration max_unmarked_duration = 1s;
 
 /// Sends `query`, and at the same time up to `count - 1` more for the users that follow on its host
-/// if none is filtered out or deleted. An answer covers at least its `max_count` users, so each one
-/// starts within the range of the previous one.
+/// if none is filtered out or deleted. Each starts `max_count` users after the previous one.
 std::vector<wire::HostAnswer> query_ranges(ClusterView& view, wire::HostQuery query, int count) {
   const Network& network = view.get_network();
   const std::uint32_t end_user =
@@ -64,8 +63,11 @@ std::optional<std::uint32_t> read_page(ClusterView& view, wire::HostQuery query,
       if (free_count == 0 || view.get_control().get_time() >= deadline) return query.user();
       const int max_count = std::min(free_count, max_terminals_per_query);
       query.mutable_list_terminals()->set_max_count(max_count);
+      std::uint32_t range_start = query.user();
       for (wire::HostAnswer& answer : query_ranges(
                view, query, is_dense ? std::min(free_count / max_count, max_range_count) : 1)) {
+        // An answer with large rows ends early, and leaves a gap before the next range.
+        if (std::exchange(range_start, range_start + max_count) > query.user()) break;
         auto& snapshots = *answer.mutable_snapshots();
         is_dense = snapshots.size() == max_count;
         snapshots.erase(snapshots.begin(), std::ranges::lower_bound(snapshots, query.user(), {},

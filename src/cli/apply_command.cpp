@@ -1,4 +1,5 @@
 #include <memory>
+#include <set>
 #include <thread>
 
 #include "cli/commands.hpp"
@@ -144,14 +145,42 @@ struct Losses {
   Json planned;  ///< Without those that new orbital elements cause.
 };
 
+/// Returns `settled_epoch`, and that of each later change that `network` has pending. A forecast
+/// covers only 24 hours, and two changes can together cause a loss that neither causes alone.
+std::vector<Epoch> list_forecast_epochs(const Network& network, Epoch settled_epoch) {
+  std::set<Epoch, std::greater<>> change_epochs;
+  for (const Satellite& satellite : network.satellites) {
+    change_epochs.insert(satellite.lifetime.end_epoch);
+    for (const OrbitUpdate& update : satellite.updates) change_epochs.insert(update.first_epoch);
+  }
+  for (const GroundCell& cell : network.cells) change_epochs.insert(cell.lifetime.end_epoch);
+  for (const GatewaySite& gateway : network.gateways) {
+    for (const GatewayMove& move : gateway.moves) change_epochs.insert(move.first_epoch);
+  }
+  change_epochs.erase(Lifetime::unbounded);
+  std::vector<Epoch> epochs;
+  for (const Epoch change_epoch : change_epochs) {
+    // The last change of a series stands for those that precede it by under an hour.
+    const Epoch epoch = change_epoch + settling_epochs;
+    if (change_epoch > settled_epoch &&
+        (epochs.empty() || epochs.back() - epoch >= 1h / epoch_duration))
+      epochs.push_back(epoch);
+  }
+  epochs.push_back(settled_epoch);
+  std::ranges::reverse(epochs);
+  return epochs;
+}
+
 Losses forecast_losses(const PreparedUpdate& prepared, const Network& next,
                        const operations::ClusterMinimums& sold) {
   const Deployment& present = prepared.present;
   const auto find_losses = [&](const Network& previous) {
-    return describe_losses(
-        forecast::assess_network_change(previous, next, present.scenario.tunables, sold.minimums,
-                                        sold.bookings, prepared.get_settled_epoch()),
-        next.start);
+    for (const Epoch epoch : list_forecast_epochs(next, prepared.get_settled_epoch())) {
+      const forecast::ChangeImpact impact = forecast::assess_network_change(
+          previous, next, present.scenario.tunables, sold.minimums, sold.bookings, epoch);
+      if (!impact.is_empty()) return describe_losses(impact, next.start);
+    }
+    return Json::array();
   };
   const Json losses = find_losses(present.network);
   if (losses.empty() || prepared.changes.updated_satellites.empty()) return {losses, losses};
@@ -276,7 +305,7 @@ bool try_apply(const ApplyArguments& arguments, const operations::ClusterClient&
   update.first_epoch = choose_epoch(arguments, present.scenario.run.start, now);
   if (const auto changes = find_repetition(present.scenario, present.network, update, now)) {
     if (!try_commit(present.scenario, update.first_epoch, *changes)) return false;
-    print_changes(arguments, update.first_epoch, *changes, Json::array());
+    print_changes(arguments, present.scenario.update_epoch, *changes, Json::array());
     return true;
   }
   Json losses = check_update({arguments, present, client.get_time()}, arguments.is_forced, client,

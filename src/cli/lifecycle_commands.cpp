@@ -211,7 +211,8 @@ void wait_for_pending_start(const operations::ClusterClient& client, int signal)
 }
 
 ExitStatus run_up(const UpArguments& arguments) {
-  runtime::check_directory_owner(arguments.state_directory);
+  runtime::check_directory_owner(arguments.state_directory,
+                                 runtime::get_state_path(arguments.state_directory));
   const runtime::DaemonStart start = arguments.stays_in_foreground
                                          ? runtime::DaemonStart{.is_daemon = true}
                                          : runtime::fork_daemon();

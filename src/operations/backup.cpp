@@ -220,6 +220,9 @@ BackupSummary create_backup(const fs::path& state_directory, const fs::path& bac
         (reaches_hosts ? ""
                        : ". Run `backup` on a running machine. If all are stopped, run it on each, "
                          "and restore each from its own backup"));
+  } else if (const auto damage = find_damaged_majority(backup_directory)) {
+    summary.defects.push_back(
+        *damage + ". It can lack confirmed changes, and needs `recover` after `restore`");
   }
   store_manifest(backup_directory, manifest);
   return summary;

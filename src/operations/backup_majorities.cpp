@@ -31,9 +31,16 @@ class BackupContents {
     return name == state_.host_name() ? "" : name;
   }
 
-  bool has_majority(NodeAddress replica) const {
+  /// Whether the group of `replica` must have had logs when the backup was made.
+  bool has_started_group(NodeAddress replica) const {
+    return get_network().locate_replica(replica).first.first_epoch < get_last_epoch() &&
+           (replica.role != Role::registry ||
+            state_.version() >= runtime::first_registry_state_version);
+  }
+
+  bool has_majority(NodeAddress replica) {
     const Network& network = get_network();
-    const Epoch epoch = get_epoch(Time(state_.last_time_us()));
+    const Epoch epoch = get_last_epoch();
     const Region& region = network.locate_replica(replica).first;
     if (region.first_epoch == Region::inactive) return true;
     std::set<std::size_t> lost_slots;
@@ -47,8 +54,16 @@ class BackupContents {
     return slot_count - lost_slots.size() >= raft::get_majority_count(slot_count);
   }
 
+  bool has_intact_log(NodeAddress replica) {
+    const auto [entry, is_new] = intact_flags_.try_emplace(replica);
+    if (is_new) entry->second = test_log(replica);
+    return entry->second;
+  }
+
  private:
-  bool has_intact_log(NodeAddress replica) const {
+  Epoch get_last_epoch() const { return get_epoch(Time(state_.last_time_us())); }
+
+  bool test_log(NodeAddress replica) const {
     const ClusterDirectory machine(directory_ / get_host_subdirectory(get_host_name(replica)));
     const fs::path path = machine.get_data_path(replica) / raft::log_file_name;
     if (!fs::exists(path)) return false;
@@ -59,6 +74,7 @@ class BackupContents {
   fs::path directory_;
   wire::ServiceState state_;
   Deployment deployment_;
+  std::map<NodeAddress, bool> intact_flags_;
 };
 
 }  // namespace
@@ -71,7 +87,7 @@ std::optional<std::string> find_lost_majority(
     const fs::path& backup_directory, const std::map<std::string, std::string>& read_errors,
     const std::map<std::string, std::string>& host_errors) {
   if (read_errors.empty() && host_errors.empty()) return std::nullopt;
-  const BackupContents backup(backup_directory);
+  BackupContents backup(backup_directory);
   const Network& network = backup.get_network();
   for (const NodeAddress node : list_all_nodes(network)) {
     if (!is_replica(node.role)) continue;
@@ -85,6 +101,20 @@ std::optional<std::string> find_lost_majority(
         "backup",
         get_node_name(network, node),
         read_errors.contains(path) ? read_errors.at(path) : host_errors.at(host_name));
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> find_damaged_majority(const fs::path& backup_directory) {
+  BackupContents backup(backup_directory);
+  for (const NodeAddress node : list_all_nodes(backup.get_network())) {
+    if (is_replica(node.role) && backup.has_started_group(node) && !backup.has_majority(node) &&
+        !backup.has_intact_log(node)) {
+      return fmt::format(
+          "the log of {} is damaged or lost, and no majority of its group has an intact log in the "
+          "backup",
+          get_node_name(backup.get_network(), node));
+    }
   }
   return std::nullopt;
 }

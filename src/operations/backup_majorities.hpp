@@ -19,4 +19,7 @@ std::optional<std::string> find_lost_majority(
     const std::map<std::string, std::string>& read_errors,
     const std::map<std::string, std::string>& host_errors);
 
+/// The same for logs that the backup could read, but that are corrupt, missing or started empty.
+std::optional<std::string> find_damaged_majority(const std::filesystem::path& backup_directory);
+
 }  // namespace skylease::operations

@@ -17,16 +17,25 @@ namespace {
 /// later, and what it sent until then travels for up to 80 ms.
 constexpr Duration settling_time = 400ms;
 
+bool is_drained(const NodeState& node) { return std::ranges::count(node.faults, "drain") > 0; }
+
+/// Also tests the gateways that were drained before, because an access node returns to one of them
+/// if it has no other.
 std::optional<std::string> find_gateway_user(const ClusterClient& client, const Nodes& gateways) {
   if (gateways.empty()) return std::nullopt;
-  const Nodes users = filter_nodes(client.query_cluster().nodes, [&](const NodeState& node) {
-    return node.has_flag("links") && std::ranges::any_of(gateways, [&](const NodeState& gateway) {
-             return gateway.get_address().index == node.get_metric("active_gateway");
-           });
-  });
-  if (users.empty()) return std::nullopt;
-  return fmt::format("{} still carries the traffic of {}", describe_nodes(gateways),
-                     describe_nodes(users));
+  const Nodes nodes = client.query_cluster().nodes;
+  for (const NodeState& gateway : filter_nodes(nodes, Role::gateway)) {
+    if (std::ranges::count(gateways, gateway.key, &NodeState::key) == 0 &&
+        !(gateway.is_running && is_drained(gateway)))
+      continue;
+    const Nodes users = filter_nodes(nodes, [&](const NodeState& node) {
+      return node.has_flag("links") &&
+             gateway.get_address().index == node.get_metric("active_gateway");
+    });
+    if (!users.empty())
+      return fmt::format("{} still carries the traffic of {}", gateway.name, describe_nodes(users));
+  }
+  return std::nullopt;
 }
 
 std::optional<std::string> find_group_dependency(const ClusterClient& client, const Nodes& replicas,
@@ -123,8 +132,7 @@ void drain_and_wait(const ClusterClient& client, const Nodes& nodes, bool is_tem
 }  // namespace
 
 Nodes list_undrained_nodes(const Nodes& nodes) {
-  return filter_nodes(
-      nodes, [](const NodeState& node) { return std::ranges::count(node.faults, "drain") == 0; });
+  return filter_nodes(nodes, std::not_fn(is_drained));
 }
 
 void drain_nodes(const ClusterClient& client, const Nodes& nodes) {

@@ -201,6 +201,11 @@ class ScenarioUpdater {
         if (!matches_pattern(selector->argument, node.name)) continue;
         has_match = true;
         matches.try_emplace(&node - nodes.data(), node.lifetime.end_epoch);
+        if (node.lifetime.end_epoch < epoch_ && node.lifetime.end_epoch > get_epoch(now_)) {
+          changes_.skipped_records.push_back(
+              {"--retire", node.name, "retires earlier",
+               fmt::format("in epoch {}; add it again to cancel that", node.lifetime.end_epoch)});
+        }
         if (node.lifetime.end_epoch <= epoch_) continue;
         node.lifetime.end_epoch = epoch_;
         retired_names.push_back(node.name);

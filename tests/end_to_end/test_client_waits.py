@@ -1,4 +1,4 @@
-"""`wait_for_answers` against scripted listings."""
+"""`wait_for_answers` against scripted listings, and `wait_until`."""
 
 import itertools
 from urllib.parse import parse_qsl, urlsplit
@@ -54,3 +54,15 @@ def test_unanswered_request_among_repeats_times_out(monkeypatch, requesting_stat
     client = make_client(monkeypatch, requesting_state, list_requesting_users)
     with pytest.raises(TimeoutError, match=f"user {unanswered_user} "):
         client.wait_for_answers()
+
+
+def test_wait_until_notices_a_move_that_changes_no_link(program, tmp_path):
+    with start_ring(program, tmp_path) as (_, client):
+        terminal = client.create_terminal(0, 10)
+
+        def has_moved(state):
+            if state.lon_deg < 11:
+                client.update_terminals([{"user": terminal.user, "lat_deg": 0, "lon_deg": 12}])
+            return state.lon_deg > 11
+
+        assert terminal.wait_until(has_moved, timeout_s=20).lon_deg == pytest.approx(12)

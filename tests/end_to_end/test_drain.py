@@ -110,3 +110,15 @@ def test_node_with_one_alternative_is_drained(program, tmp_path):
         client.update_terminals([{"user": terminal.user, "admission": {"min_rate_bps": 128_000}}])
         wait_until(lambda: len(terminal.get_state().links) == 2)
         assert cluster.run_command("drain", "cell:p")["drained"] == ["cell:p"]
+
+
+def test_drain_does_not_rely_on_drained_gateways(program, tmp_path):
+    scenario = write_scenario(tmp_path)
+    scenario.write_text(scenario.read_text().replace("lon_deg = -2 ", "lon_deg = -40 "))
+    with Cluster(program, tmp_path / "state", scenario) as cluster:
+        cluster.start_cluster()
+        cluster.wait_until_healthy()
+        cluster.run_command("drain", "gateway:a", "gateway:b")
+        error = cluster.read_error("drain", "gateway:c", "--timeout-s", 4, expected_status=3)
+        assert "still carries" in error
+        assert cluster.get_status()["nodes_draining"] == ["gateway:a", "gateway:b"]

@@ -308,5 +308,5 @@ def test_state_directory_of_version_1_opens(new_cluster):
         assert customer.get_state().population == "customers"
         cluster.run_command("down")
         assert os.listdir(cluster.directory / "data" / HOST) == ["terminals.log"]
-    assert read_state_version(cluster.directory) == 6  # Older programs refuse it.
+    assert read_state_version(cluster.directory) == 7  # Older programs refuse it.
     assert cluster.check_safety()[0]["populations"]["external"]["admitted"] == 2

@@ -71,3 +71,18 @@ def test_retirement_without_a_leader_marks_minimums(program, tmp_path):
         client.inject_fault("kill", "controller:0.*", 5)
         cluster.run_command("apply", "--force", "--retire", "cell:cell1")
         wait_until(lambda: list_answers() == [("admitted", "unprotected")])
+
+
+def test_apply_considers_retirements_that_are_pending_beyond_its_forecast(program, tmp_path):
+    third_cell = '[[ground_cells]]\nname = "cell2"\nlat_deg = 80.005\nlon_deg = 10\n'
+    with start_regions(program, tmp_path, (10,), CELLS + third_cell) as (cluster, client):
+        client.create_terminals([{"lat_deg": 80, "lon_deg": 10, "admission": {
+            "min_rate_bps": 100_000, "require_protection": True}}])
+        client.wait_for_answers(timeout_s=60)
+        result = cluster.run_command("apply", "--retire", "cell:cell0", "--at", 108_000)
+        assert "lose their protection" in cluster.read_error("apply", "--retire", "cell:cell1")
+        # A later time postpones nothing, and the output says so.
+        repeated = cluster.run_command("apply", "--retire", "cell:cell0", "--at", 108_100)
+        assert repeated["epoch"] == result["epoch"]
+        later = cluster.run_command("apply", "--retire", "cell:cell0", "--at", 200_000)
+        assert [record["reason"] for record in later["skipped_records"]] == ["retires earlier"]

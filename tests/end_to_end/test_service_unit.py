@@ -80,6 +80,7 @@ def test_service_user_starts_what_root_has_restored(program, public_directory, o
     cluster = Cluster(program, restored)
     cluster.run_command("restore", backup)
     assert {path.stat().st_uid for path in [restored, *restored.rglob("*")]} == {SERVICE_USER}
+    assert "run the command as its owner" in cluster.read_error("up")
     command = [shutil.copy(program, public_directory), "up", "--state", restored, "--foreground",
                "--no-http"]
     with run_launcher(cluster, command, user=SERVICE_USER, group=SERVICE_USER, cwd="/"):

@@ -40,3 +40,17 @@ def test_backup_relies_on_the_healthy_replicas_of_other_machines(make_hosts, tmp
                                                   expected_status=3)
     restore_backups(hosts)
     start_hosts(hosts)
+
+
+def test_backup_reports_a_majority_of_corrupt_logs(program, tmp_path):
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
+        cluster.start_cluster()
+        cluster.wait_until_healthy()
+    for index, expected_status in enumerate((0, 3)):
+        path = cluster.directory / f"data/registry-{index}/raft.log"
+        data = bytearray(path.read_bytes())
+        data[40] ^= 0xFF
+        path.write_bytes(data)
+        error = cluster.read_error("backup", "--output", tmp_path / f"backup{index}",
+                                   expected_status=expected_status)
+    assert "no majority" in error

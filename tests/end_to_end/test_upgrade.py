@@ -35,7 +35,7 @@ def test_one_machine_keeps_its_customers_and_a_backup_of_the_old_state(cluster, 
         wait_for_import(cluster, expected)
         cluster.run_command("down")
         backup = cluster.directory / "before-upgrade"
-        assert (read_state_version(backup), read_state_version(cluster.directory)) == (4, 6)
+        assert (read_state_version(backup), read_state_version(cluster.directory)) == (4, 7)
         assert (backup / "data/controller-3/raft.log").read_bytes() == old_log
     with Cluster(cluster.program, tmp_path / "restored") as restored:
         restored.run_command("restore", backup)

@@ -144,7 +144,9 @@ class Terminal:
         while (remaining_s := deadline_s - time.monotonic()) > 0:
             events = self._transport.stream_events_if_free(f"{self._path}/grants", remaining_s)
             with closing(events):
-                for state in map(parse_terminal_state, events):
+                for event in events:
+                    # No event reports a new position, rate or time.
+                    state = self.get_state() if event is None else parse_terminal_state(event)
                     if state.is_stale:
                         break
                     if predicate(state):

@@ -299,6 +299,13 @@ class Transport:
         return self._read_from_any_server(read_body)
 
     def stream_events(self, path: str, timeout_s: float | None) -> Generator[Json, None, None]:
+        with closing(self._stream_lines(path, timeout_s)) as events:
+            yield from (event for event in events if event is not None)
+
+    def _stream_lines(
+        self, path: str, timeout_s: float | None
+    ) -> Generator[Json | None, None, None]:
+        """Yields None for each heartbeat."""
         start_s = time.monotonic()
         with ExitStack() as stack:
             response = self._read_from_any_server(
@@ -308,20 +315,21 @@ class Transport:
             for line in response:
                 if timeout_s is not None and time.monotonic() - start_s > timeout_s:
                     raise TimeoutError(f"{path}: timeout_s = {timeout_s:.3g} has passed")
-                if line.isspace():
-                    continue
-                event = json.loads(line)
-                if "error" in event:
+                event = None if line.isspace() else json.loads(line)
+                if event is not None and "error" in event:
                     raise parse_error(event)
                 yield event
         raise ConnectionError(f"{path}: the server closed the stream")
 
-    def stream_events_if_free(self, path: str, timeout_s: float) -> Generator[Json, None, None]:
-        """As `stream_events`, but ends silently if no stream is free, or it fails or times out."""
+    def stream_events_if_free(
+        self, path: str, timeout_s: float
+    ) -> Generator[Json | None, None, None]:
+        """As `stream_events`, but yields None for each heartbeat, and ends silently if no stream is
+        free, or it fails or times out."""
         if not self._wait_permits.acquire(blocking=False):
             return
         try:
             with suppress(ApiError, OSError):
-                yield from self.stream_events(path, timeout_s)
+                yield from self._stream_lines(path, timeout_s)
         finally:
             self._wait_permits.release()

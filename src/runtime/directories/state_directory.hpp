@@ -15,8 +15,9 @@ namespace skylease::runtime {
 
 /// In version 1, terminal hosts had other files, which they convert when they start. Version 3
 /// added drains and restores, version 4 the regions' copies of terminals, and version 5 the
-/// registry. In version 6, the registry's log has more than customers.
-inline constexpr std::uint32_t state_version = 6;
+/// registry. In version 6, the registry's log has more than customers. Version 7 has log entries,
+/// service records and histories that an earlier program would misread.
+inline constexpr std::uint32_t state_version = 7;
 inline constexpr std::uint32_t first_registry_state_version = 5;
 /// Distinguishes a backup from a state directory.
 inline constexpr const char* backup_manifest_name = "backup.json";

@@ -26,11 +26,16 @@ void create_files_as_owner_of(const std::filesystem::path& path) {
   }
 }
 
-void check_directory_owner(const std::filesystem::path& directory) {
+void check_directory_owner(const std::filesystem::path& directory,
+                           const std::filesystem::path& state_path) {
   struct stat status {};
-  if (::stat(directory.c_str(), &status) != 0 || status.st_uid == ::geteuid() ||
-      ::euidaccess(directory.c_str(), W_OK) == 0) {
-    return;
+  if (::stat(directory.c_str(), &status) != 0 || status.st_uid == ::geteuid()) return;
+  if (::euidaccess(directory.c_str(), W_OK) == 0) {
+    if (::stat(state_path.c_str(), &status) != 0 || status.st_uid == ::geteuid()) return;
+    throw InputError(fmt::format(
+        "the cluster in {0} belongs to user {1}, who could not read the files of user {2}; run the "
+        "command as its owner, or run `chown -R {2} {0}` as root",
+        directory.string(), status.st_uid, ::geteuid()));
   }
   throw InputError(fmt::format(
       "{0} belongs to user {1}, and user {2} cannot write it; run the command as its owner, or run "

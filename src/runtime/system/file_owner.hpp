@@ -9,7 +9,9 @@ namespace skylease::runtime {
 /// absent. Throws InputError if root lacks a capability for it.
 void create_files_as_owner_of(const std::filesystem::path& path);
 
-/// Throws InputError if this user may not write `directory`, which another user owns.
-void check_directory_owner(const std::filesystem::path& directory);
+/// Throws InputError if this user may not write `directory`, which another user owns, or if another
+/// user owns `state_path`. That user could not read the keys that this one writes.
+void check_directory_owner(const std::filesystem::path& directory,
+                           const std::filesystem::path& state_path);
 
 }  // namespace skylease::runtime
