@@ -1,8 +1,11 @@
-"""Restarts with wrong wall clocks."""
+"""Restarts with wrong wall clocks, and monotonic clocks that drift."""
 
+import mmap
+import struct
 import subprocess
 import time
 
+import pytest
 from lasting_cluster import Cluster, start_hosts, write_scenario
 from process_cluster import wait_until
 
@@ -15,6 +18,35 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
   const int result = syscall(SYS_clock_gettime, clock, time);
   if (clock == CLOCK_REALTIME) time->tv_sec -= LAG_S;
   return result;
+}
+"""
+# It adds the nanoseconds in the file OFFSET_PATH to the monotonic clock.
+SHIFTED_CLOCK_SOURCE = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static void shift_time(clockid_t clock, struct timespec* time, int sign) {
+  static volatile long* offset_ns;
+  if (!offset_ns) offset_ns = mmap(0, 8, PROT_READ, MAP_SHARED, open(OFFSET_PATH, O_RDONLY), 0);
+  if (clock != CLOCK_MONOTONIC) return;
+  const __int128 ns = (__int128)time->tv_sec * 1000000000 + time->tv_nsec + sign * *offset_ns;
+  *time = (struct timespec){ns / 1000000000, ns % 1000000000};
+}
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  const int result = syscall(SYS_clock_gettime, clock, time);
+  shift_time(clock, time, 1);
+  return result;
+}
+int pthread_cond_clockwait(pthread_cond_t* condition, pthread_mutex_t* mutex, clockid_t clock,
+                           const struct timespec* deadline) {
+  struct timespec time = *deadline;
+  shift_time(clock, &time, -1);
+  typeof(&pthread_cond_clockwait) wait = dlsym(RTLD_NEXT, "pthread_cond_clockwait");
+  return wait(condition, mutex, clock, &time);
 }
 """
 
@@ -65,3 +97,30 @@ def test_first_host_adopts_the_time_of_running_hosts(serving_hosts, tmp_path, mo
         time_s = first_host.start_cluster()["time_s"]
     assert time_s < other_host.get_status()["time_s"] + 1
     first_host.wait_until_healthy()
+
+
+@pytest.mark.parametrize("offset_s", [1, -1])
+def test_machine_whose_clock_drifts_keeps_the_time_of_the_others(
+        serving_hosts, tmp_path, monkeypatch, offset_s):
+    offset_path, library = tmp_path / "offset", tmp_path / "shifted_clock.so"
+    offset_path.write_bytes(bytes(8))
+    subprocess.run(["cc", "-shared", "-fPIC", f'-DOFFSET_PATH="{offset_path}"', "-xc", "-", "-o",
+                    library], input=SHIFTED_CLOCK_SOURCE, text=True, check=True)
+    drifting_host, other_host = serving_hosts["a"], serving_hosts["b"]
+    drifting_host.run_command("down")
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(library))
+        drifting_host.start_cluster()
+    with open(offset_path, "r+b") as file, mmap.mmap(file.fileno(), 8) as memory:
+        for step in range(1001):
+            memory[:] = struct.pack("q", offset_s * step * 1_000_000)
+            time.sleep(0.005)
+
+    def do_clocks_agree():
+        first_s, middle_s, last_s = (
+            host.get_status()["time_s"] for host in (other_host, drifting_host, other_host))
+        return first_s - 0.05 <= middle_s <= last_s + 0.05 and last_s - first_s < 0.5
+
+    wait_until(do_clocks_agree)
+    drifting_host.wait_until_healthy()
+    assert drifting_host.get_status()["nodes_with_unconfirmed_clock"] == []

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "runtime/system/clock_correction.hpp"
+
 namespace skylease::runtime {
 namespace {
 
@@ -36,6 +38,54 @@ TEST(ClockSelectionTest, OnlyAMajorityOfAllHostsOutvotesAClock) {
   EXPECT_TRUE(is_clock_outvoted({own, make_used_clock(-1h), make_used_clock(-1h)}));
   EXPECT_FALSE(is_clock_outvoted({own, make_used_clock(-1h), std::nullopt}));
   EXPECT_FALSE(is_clock_outvoted({own, make_used_clock(50ms), make_used_clock(50ms)}));
+}
+
+ClockBounds make_bounds(Duration offset) { return {offset - 20ms, offset + 20ms, 20ms}; }
+
+Duration estimate_error(const std::vector<std::optional<ClockBounds>>& clocks) {
+  return estimate_clock_error(clocks, clocks.size());
+}
+
+TEST(ClockDriftTest, OnlyTheOutlierCorrectsItsClock) {
+  const ClockBounds own{};
+  EXPECT_EQ(estimate_error({own, make_bounds(90ms), make_bounds(80ms)}), 80ms);
+  EXPECT_EQ(estimate_error({own, make_bounds(-90ms), make_bounds(-80ms)}), -80ms);
+  EXPECT_EQ(estimate_error({own, make_bounds(0s), make_bounds(3s)}), 0s);
+  EXPECT_EQ(estimate_error({own, make_bounds(0s), make_bounds(-3s)}), 0s);
+}
+
+TEST(ClockDriftTest, SlowProbeProvesNoError) {
+  const ClockBounds slow{-1ms, 900ms, 1ms};
+  EXPECT_EQ(estimate_error({ClockBounds{}, slow, slow}), 0s);
+  EXPECT_EQ(estimate_error({}), 0s);
+}
+
+TEST(ClockDriftTest, LaterOfTwoClocksCounts) {
+  EXPECT_EQ(estimate_error({ClockBounds{}, make_bounds(3s), std::nullopt}), 3s);
+  EXPECT_EQ(estimate_error({ClockBounds{}, make_bounds(-3s), std::nullopt}), 0s);
+}
+
+TEST(ClockDriftTest, LargeErrorNeedsAMajorityThatIncludesSilentMachines) {
+  const ClockBounds ahead = make_bounds(2h);
+  EXPECT_EQ(estimate_error({ClockBounds{}, ahead}), 0s);
+  EXPECT_EQ(estimate_error({ClockBounds{}, ahead, ahead, std::nullopt, std::nullopt}), 0s);
+  EXPECT_EQ(estimate_error({ClockBounds{}, ahead, ahead}), 2h);
+  // These machines are starting, and the others have started without the first one.
+  EXPECT_EQ(estimate_clock_error({ahead}, 2), 0s);
+  EXPECT_EQ(estimate_clock_error({ahead, ahead}, 5), 0s);
+}
+
+TEST(ClockDriftTest, CorrectedClockStepsOnlyForward) {
+  ClockCorrection correction;
+  const ClockCorrection reader(FileDescriptor(::dup(correction.get_descriptor())));
+  correction.correct_error(1h);
+  MonotonicInstant last = reader.get_corrected_instant();
+  EXPECT_GT(last, get_monotonic_instant() + 59min);
+  while (correction.get_target() > 1h - 3ms) {
+    correction.correct_error(-1ms);
+    const MonotonicInstant previous = std::exchange(last, reader.get_corrected_instant());
+    ASSERT_GE(last, previous);
+  }
 }
 
 }  // namespace

@@ -8,6 +8,22 @@ namespace {
 /// Twice the error that the clock of a node can have and still be confirmed.
 constexpr Duration max_clock_difference = 500ms;
 
+constexpr Duration max_ignored_error = 2ms;
+/// A larger error is no drift. It can be that of a machine that started alone with a wrong clock.
+constexpr Duration max_error_without_majority = 10s;
+
+/// Returns the error that `ahead_count` clocks that are ahead prove, or `behind_count` others.
+Duration find_proven_error(std::vector<ClockBounds> clocks, std::size_t ahead_count,
+                           std::size_t behind_count) {
+  if (behind_count > clocks.size()) return {};
+  std::ranges::sort(clocks, std::greater(), &ClockBounds::low);
+  if (const ClockBounds& ahead = clocks[ahead_count - 1]; ahead.low > max_ignored_error)
+    return ahead.low + ahead.min_delay;
+  std::ranges::sort(clocks, {}, &ClockBounds::high);
+  const ClockBounds& behind = clocks[behind_count - 1];
+  return behind.high < -max_ignored_error ? behind.high - behind.min_delay : Duration::zero();
+}
+
 bool do_clocks_agree(const ClockEstimate& first, const ClockEstimate& second) {
   return std::chrono::abs(first.offset - second.offset) <=
          max_clock_difference + (first.round_trip + second.round_trip) / 2;
@@ -45,6 +61,20 @@ std::size_t select_clock_source(const ClockEstimates& estimates) {
 bool is_clock_outvoted(const ClockEstimates& estimates) {
   const ClockEstimate source = estimates[select_clock_source(estimates)].value();
   return !do_clocks_agree(source, {}) && 2 * count_votes(estimates, source) > std::ssize(estimates);
+}
+
+Duration estimate_clock_error(const std::vector<std::optional<ClockBounds>>& clocks,
+                              std::size_t host_count) {
+  std::vector<ClockBounds> answers;
+  for (const std::optional<ClockBounds>& clock : clocks) {
+    if (clock) answers.push_back(*clock);
+  }
+  const Duration error =
+      find_proven_error(answers, (answers.size() + 1) / 2, answers.size() / 2 + 1);
+  if (std::chrono::abs(error) <= max_error_without_majority) return error;
+  const std::size_t majority_count =
+      std::max({clocks.size() / 2 + 1, (host_count + 1) / 2, std::size_t{2}});
+  return find_proven_error(answers, majority_count, majority_count);
 }
 
 }  // namespace skylease::runtime

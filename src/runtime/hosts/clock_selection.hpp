@@ -25,4 +25,17 @@ std::size_t select_clock_source(const ClockEstimates& estimates);
 /// Whether a majority of all hosts runs on a time that differs from this machine's.
 bool is_clock_outvoted(const ClockEstimates& estimates);
 
+/// Another machine's clock minus this one's, as the latest probe proves it.
+struct ClockBounds {
+  Duration low{};
+  Duration high{};
+  Duration min_delay{};  ///< Half of the shortest round trip so far.
+};
+
+/// Returns what this machine's clock must gain to reach the median of `clocks`, or 0 unless they
+/// prove an error. They are the clocks that are or were in use, without a value for a silent
+/// machine. Of two halves, the one that is behind corrects its clock.
+Duration estimate_clock_error(const std::vector<std::optional<ClockBounds>>& clocks,
+                              std::size_t host_count);
+
 }  // namespace skylease::runtime

@@ -160,13 +160,9 @@ std::size_t HostChannel::get_bundle_bytes(std::size_t host_index) const {
   return bundling_ ? bundling_->get_confirmed_size(endpoints_[host_index].ipv4_address) : 0;
 }
 
-std::int64_t HostChannel::read_monotonic_us() const {
-  return clock_.to_instant(clock_.get_time()).time_since_epoch().count();
-}
-
 wire::HostMessage HostChannel::make_clock_probe() const {
   wire::HostMessage message;
-  message.mutable_clock_probe()->set_request_us(read_monotonic_us());
+  message.mutable_clock_probe()->set_request_us(get_monotonic_instant().time_since_epoch().count());
   if (const std::optional<Time> time = get_last_heartbeat())
     message.mutable_clock_probe()->set_heartbeat_us(time->count());
   return message;
@@ -174,7 +170,7 @@ wire::HostMessage HostChannel::make_clock_probe() const {
 
 /// Keeps the sample with the shortest round trip until a later one contradicts it.
 void HostChannel::add_clock_sample(std::size_t host_index, const wire::ClockProbe& probe) {
-  const RunClock::Instant now = clock_.to_instant(clock_.get_time());
+  const RunClock::Instant now = get_monotonic_instant();
   const Duration round_trip = now.time_since_epoch() - Duration(probe.request_us());
   if (round_trip < Duration::zero() || round_trip > max_round_trip) return;
   const ClockSample sample{now - round_trip / 2 - Time(probe.response_us()), round_trip};
@@ -184,13 +180,32 @@ void HostChannel::add_clock_sample(std::size_t host_index, const wire::ClockProb
     best = sample;
   }
   best->is_in_use = probe.is_clock_in_use();
+  if (!probe.is_clock_in_use()) return;
+  LatestSample& latest =
+      latest_samples_.try_emplace(host_index, sample, now, round_trip).first->second;
+  latest = {sample, now, std::min(latest.min_round_trip, round_trip)};
+}
+
+Duration HostChannel::estimate_own_clock_error() const {
+  std::vector<std::optional<ClockBounds>> clocks;
+  if (is_clock_in_use_) clocks.emplace_back(ClockBounds{});
+  const RunClock::Instant min_arrival =
+      get_monotonic_instant() - max_round_trip - std::ssize(endpoints_) * probe_interval;
+  for (const auto& [host_index, latest] : latest_samples_) {
+    std::optional<ClockBounds>& bounds = clocks.emplace_back();
+    if (latest.arrival < min_arrival) continue;
+    const Duration offset = clock_.get_corrected_origin() - latest.sample.origin;
+    const Duration max_error = latest.sample.round_trip / 2;
+    bounds = {offset - max_error, offset + max_error, latest.min_round_trip / 2};
+  }
+  return estimate_clock_error(clocks, endpoints_.size());
 }
 
 std::optional<ClockEstimate> HostChannel::get_clock_estimate(std::size_t host_index) const {
   if (host_index == own_index_) return ClockEstimate{.is_in_use = is_clock_in_use_};
   const std::optional<ClockSample>& sample = clock_samples_[host_index];
   if (!sample) return std::nullopt;
-  return ClockEstimate{clock_.to_instant(Time::zero()) - sample->origin, sample->round_trip,
+  return ClockEstimate{clock_.get_corrected_origin() - sample->origin, sample->round_trip,
                        sample->is_in_use};
 }
 

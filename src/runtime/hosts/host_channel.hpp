@@ -46,6 +46,8 @@ class HostChannel {
   ClockEstimates list_clock_estimates() const;
   /// Returns nothing if the host never answered.
   std::optional<ClockEstimate> get_clock_estimate(std::size_t host_index) const;
+  /// Returns what this machine's clock must still gain once a running slew has ended.
+  Duration estimate_own_clock_error() const;
   bool has_bundling() const { return bundling_ != nullptr; }
   std::uint64_t read_bundle_drop_count() const {
     return bundling_ ? bundling_->read_drop_count() : 0;
@@ -60,10 +62,15 @@ class HostChannel {
     bool is_in_use = false;
   };
 
+  struct LatestSample {
+    ClockSample sample;
+    RunClock::Instant arrival;
+    Duration min_round_trip{};
+  };
+
   void merge_heartbeat(std::size_t host_index, const wire::ClockProbe& probe);
   void add_clock_sample(std::size_t host_index, const wire::ClockProbe& probe);
   void update_bundle_size(std::size_t host_index, const wire::ClockProbe& response);
-  std::int64_t read_monotonic_us() const;
   wire::HostMessage make_clock_probe() const;
   std::string seal_message(wire::HostMessage message, const Key& key);
   void send_message(std::size_t host_index, wire::HostMessage message);
@@ -83,6 +90,7 @@ class HostChannel {
   ObservationHandler handler_;
   std::vector<char> receive_buffer_;
   std::vector<std::optional<ClockSample>> clock_samples_;
+  std::map<std::size_t, LatestSample> latest_samples_;  ///< By host index, of clocks in use.
   std::vector<std::optional<Time>> heartbeats_;
   std::map<std::size_t, int> unanswered_bundle_counts_;  ///< By host index.
   std::size_t probed_index_ = 0;

@@ -10,7 +10,8 @@ using Operation = FaultCommand::Operation;
 void FaultExecutor::start_node(NodeAddress node) {
   wire::LauncherCommand command;
   wire::NodeStart& start = *command.mutable_start();
-  start.set_monotonic_origin_us(clock_.to_instant(Time::zero()).time_since_epoch().count());
+  start.set_monotonic_origin_us(clock_.get_origin().time_since_epoch().count());
+  start.set_has_clock_correction(clock_.has_correction());
   start.set_run_start_us(supervisor_.get_network().start.time_since_epoch().count());
   *start.mutable_conditions() = schedule_.get_conditions(node);
   supervisor_.send_command(node, command);

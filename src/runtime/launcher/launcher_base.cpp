@@ -14,6 +14,7 @@ constexpr Duration load_timeout = 120s;
 /// How long a restart waits for the replicas after the other nodes have loaded.
 constexpr Duration replica_load_timeout = 10s;
 constexpr Duration clock_sampling_duration = 350ms;
+constexpr Duration drift_check_interval = 50ms;
 
 }  // namespace
 
@@ -67,17 +68,23 @@ void LauncherBase::align_clock(Time min_time) {
   const std::size_t index = select_clock_source(host_channel_->list_clock_estimates());
   if (!host_channel_->get_clock_estimate(0))
     print_line("warning: the first host did not answer; using another host's clock");
-  const std::optional<ClockEstimate> estimate = host_channel_->get_clock_estimate(index);
-  if (!estimate) return;
-  if (index != setup_.host->host_index && clock_.get_time() + estimate->offset < min_time) {
+  const ClockEstimate estimate = host_channel_->get_clock_estimate(index).value();
+  if (index != setup_.host->host_index && clock_.get_time() + estimate.offset < min_time) {
     throw InputError(
         fmt::format("the clock of [[hosts]] entry {} is behind this host's last run; grant "
                     "versions would decrease. Stop that host and correct its clock",
                     index + 1));
   }
-  clock_ = RunClock(clock_.to_instant(-estimate->offset));
+  clock_ = RunClock(clock_.to_instant(-estimate.offset), supervisor_.get_clock_correction());
+  drift_timer_.schedule_call(clock_.get_time());
   print_line(fmt::format("corrected the clock by {:+.2f} ms; the error is at most {:.2f} ms",
-                         estimate->offset / 1.0ms, estimate->round_trip / 2.0ms));
+                         estimate.offset / 1.0ms, estimate.round_trip / 2.0ms));
+}
+
+Time LauncherBase::correct_clock_drift() {
+  if (const Duration error = host_channel_->estimate_own_clock_error(); error != 0us)
+    supervisor_.get_clock_correction()->correct_error(error);
+  return clock_.get_time() + drift_check_interval;
 }
 
 double LauncherBase::get_clock_error_ms() const {

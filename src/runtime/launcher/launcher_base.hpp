@@ -80,6 +80,11 @@ class LauncherBase {
   decltype(LaunchOptions::start_handler) start_handler_;
   std::shared_ptr<ClusterControl> control_;
   std::unique_ptr<UsageService> usage_;  ///< From `open_control` on.
+
+ private:
+  Time correct_clock_drift();
+
+  RepeatingTimer drift_timer_{io_, clock_, [this] { return correct_clock_drift(); }};
 };
 
 }  // namespace skylease::runtime

@@ -139,9 +139,10 @@ void Supervisor::fork_process(Process& process) try {
   const NodeAddress node = process.node;
   // The node opens its log itself, because that can wait for the disk.
   const FileDescriptor null_device = open_file("/dev/null", O_RDWR);
-  std::array<int, 5> descriptors{null_device.get(), null_device.get(), STDERR_FILENO};
+  std::array<int, 6> descriptors{null_device.get(), null_device.get(), STDERR_FILENO};
   descriptors[inherited_socket_descriptor] = sockets_.at(node).get();
   descriptors[inherited_channel_descriptor] = process.node_socket.get();
+  descriptors[inherited_clock_descriptor] = clock_correction_->get_descriptor();
 
   // These roles access large heaps at random, so transparent huge pages save many TLB misses.
   std::vector<std::string> variables;

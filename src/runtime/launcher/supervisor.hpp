@@ -39,6 +39,8 @@ class Supervisor {
   ~Supervisor();
 
   const Network& get_network() const { return network_; }
+  /// Every node inherits it.
+  const std::shared_ptr<ClockCorrection>& get_clock_correction() const { return clock_correction_; }
   std::vector<NodeAddress> list_nodes() const;
   bool is_local(NodeAddress node) const { return sockets_.contains(node); }
 
@@ -141,6 +143,7 @@ class Supervisor {
   ClusterDirectory directory_;
   NodePrograms programs_;
   SocketMap sockets_;
+  std::shared_ptr<ClockCorrection> clock_correction_ = std::make_shared<ClockCorrection>();
   CpuPlacement cpu_placement_;
   asio::signal_set child_exit_signal_;
   std::map<NodeAddress, std::unique_ptr<Process>> processes_;

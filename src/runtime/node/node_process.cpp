@@ -88,7 +88,12 @@ wire::NodeStart wait_for_start(ControlChannel& launcher) {
 }
 
 RunClock make_clock(const NodeProcessOptions& options, const wire::NodeStart& start) {
-  if (options.supervised) return RunClock(RunClock::Instant(Duration(start.monotonic_origin_us())));
+  if (options.supervised) {
+    return RunClock(RunClock::Instant(Duration(start.monotonic_origin_us())),
+                    start.has_clock_correction() ? std::make_shared<ClockCorrection>(
+                                                       FileDescriptor(inherited_clock_descriptor))
+                                                 : nullptr);
+  }
   return options.start_time ? RunClock::from_start_time(*options.start_time)
                             : RunClock::from_current_time(Time::zero());
 }

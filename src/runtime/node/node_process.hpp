@@ -14,6 +14,7 @@ class RoleAdapter;
 /// The descriptors that a supervised node inherits from its launcher.
 inline constexpr int inherited_socket_descriptor = 3;
 inline constexpr int inherited_channel_descriptor = 4;
+inline constexpr int inherited_clock_descriptor = 5;
 
 struct NodeProcessOptions {
   std::filesystem::path output_directory;
