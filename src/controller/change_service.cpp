@@ -11,9 +11,8 @@ void ChangeService::decide_increase(Proposal& proposal, const AdmissionVerdict& 
   entry.reason = verdict.reason;
   // With its old rank, the added rate would preempt minimums that were admitted before it was sold.
   if (raises_minimum(current, entry.terms)) {
-    entry.set_admission_epoch(std::max<Epoch>(
-        proposal.booked_epoch > 0 ? proposal.booked_epoch : proposal.get_decision_epoch(epoch),
-        entry.admission_epoch));
+    entry.set_admission_epoch(
+        std::max<Epoch>(proposal.get_decision_epoch(epoch), entry.admission_epoch));
   }
   if (entry.terms.min_rate_bps <= current_bps) return proposals_.release_proposal(entry.user);
   proposal.stage = Proposal::Stage::reserving;

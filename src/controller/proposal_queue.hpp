@@ -30,6 +30,7 @@ struct Proposal {
   bool is_decided() const { return stage >= Stage::committing; }
   /// Returns the admission epoch of a decision in `epoch`.
   Epoch get_decision_epoch(Epoch epoch) const {
+    if (booked_epoch > 0) return booked_epoch;
     return confirmed_epoch > 0 ? confirmed_epoch : epoch;
   }
 

@@ -56,6 +56,8 @@ void CustomerTable::apply_entry(std::string_view bytes, const OutcomeObserver& o
     });
   }
   outcomes_.set_time(Time(entry.time_us()), entry.time_source());
+  summary_epoch_.reset();
+  if (entry.updates_journey_summaries()) summary_epoch_ = get_epoch(Time(entry.time_us())) + 1;
   for (const wire::RegistryOperation& operation : entry.operations())
     observer(operation, apply_operation(operation, Time(entry.time_us())));
 }
@@ -198,7 +200,9 @@ Outcome CustomerTable::apply_change(const wire::ChangeOperation& operation, Time
   if (change.has_demand_bps()) row.set_demand_bps(change.demand_bps());
   if (change.has_uplink_demand_bps()) row.set_uplink_demand_bps(change.uplink_demand_bps());
   customer::RowEditor editor(row, get_min_generation());
+  std::optional<customer::Move> move;
   if (change.has_position()) {
+    move = {operation.crosses_edge(), operation.itinerary_entry_epoch()};
     editor.move_terminal(change.position(), to_id<TileId>(operation.tile()),
                          to_id<RegionId>(operation.tile_region()), get_epoch(time) + 1,
                          operation.crosses_edge());
@@ -213,7 +217,7 @@ Outcome CustomerTable::apply_change(const wire::ChangeOperation& operation, Time
   row.set_is_deleted(change.deletes_terminal());
   if (change.has_requested_terms() && !row.is_deleted())
     editor.request_admission(change.requested_terms());
-  commit_row(row);
+  commit_row(row, move);
   if (!previous_name.empty() && (row.is_deleted() || row.name() != previous_name))
     released_names_[previous_name] = row.revision();
   return outcome;
@@ -272,12 +276,16 @@ void CustomerTable::register_range(const wire::IdentifierRange& range) {
   stored.set_next_user(std::max(stored.next_user(), range.next_user()));
 }
 
-void CustomerTable::commit_row(wire::Customer& row) {
+void CustomerTable::commit_row(wire::Customer& row, const std::optional<customer::Move>& move) {
   const std::string_view previous_row = rows_.get_encoded_row(to_id<UserId>(row.user()));
   if (previous_row == row.SerializeAsString()) return;
   const std::uint64_t previous_revision = row.revision();
   cursor_.set_revision(cursor_.revision() + 1);
   row.set_revision(cursor_.revision());
+  if (summary_epoch_ && (customer::has_journey(row) || row.has_journey_summary())) {
+    customer::update_journey_summary(rows_.find_row(to_id<UserId>(row.user())).value_or(row), row,
+                                     *summary_epoch_, move);
+  }
   if (recorder_) recorder_->record_change(rows_.find_row(to_id<UserId>(row.user())), row);
   if (!previous_row.empty()) history_.add_change(row.revision(), previous_revision, previous_row);
   store_row(row, previous_revision);

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "customer/customer_rows.hpp"
+#include "customer/entry_epochs.hpp"
 #include "registry/outcome_cache.hpp"
 #include "registry/row_history.hpp"
 #include "topology/network.hpp"
@@ -94,7 +95,7 @@ class CustomerTable {
   void raise_assignment(const wire::HostAssignment& assignment);
   void register_range(const wire::IdentifierRange& range);
   /// Gives `row` the next revision and stores it, unless it is unchanged.
-  void commit_row(wire::Customer& row);
+  void commit_row(wire::Customer& row, const std::optional<customer::Move>& move = {});
   void store_row(const wire::Customer& row, std::uint64_t previous_revision);
 
   const Network* network_;
@@ -115,6 +116,8 @@ class CustomerTable {
   wire::FeedCursor cursor_;
   std::map<Term, std::uint64_t> last_revisions_;  ///< Of the earlier terms.
   bool is_new_cluster_ = false;
+  /// When the entry that is being applied takes effect, if it updates journey summaries.
+  std::optional<Epoch> summary_epoch_;
 
   std::string partial_snapshot_;
   std::map<TerminalHostId, std::uint64_t> snapshot_revisions_;  ///< Encoded up to these.

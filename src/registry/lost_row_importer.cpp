@@ -81,6 +81,7 @@ void LostRowImporter::propose_rows(const std::vector<wire::Customer>& rows) {
     wire::Customer& row = *operation.mutable_imported_row() = lost_row;
     row.clear_revision();
     row.clear_booked_epoch();
+    row.clear_journey_summary();
     // The capacity of a booking can have been sold again.
     if (row.booking_list().bookings_size() > 0) {
       report_loss(row, "bookings");

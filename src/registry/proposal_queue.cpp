@@ -35,6 +35,7 @@ void ProposalQueue::flush_operations(std::uint64_t visible_revision) {
     entry.set_time_us(clock.get_time().count());
     entry.set_time_source(clock.is_confirmed() ? wire::RegistryEntry::CONFIRMED
                                                : wire::RegistryEntry::UNCONFIRMED);
+    entry.set_updates_journey_summaries(true);
     // Applying it scans the released names, so only the first entry of a flush has it.
     entry.set_visible_revision(std::exchange(visible_revision, 0));
     for (std::size_t byte_count = entry.ByteSizeLong(); find_next_operation(now);

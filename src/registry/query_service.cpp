@@ -185,11 +185,15 @@ QueryService::OperationOrError QueryService::prepare_change(const wire::Terminal
     operation.set_tile_region(to_index(environment_.get_tile_region(tile)));
     const auto row =
         change.has_creation() ? std::nullopt : environment_.find_row(to_id<UserId>(change.user()));
-    operation.set_crosses_edge(row && customer::crosses_tile_or_cell_edge(
-                                          environment_.network,
-                                          to_position(customer::to_lat_lon(row->position())),
-                                          to_position(customer::to_lat_lon(change.position())),
-                                          environment_.get_cluster_epoch()));
+    if (row) {
+      const Epoch epoch = environment_.get_cluster_epoch();
+      operation.set_crosses_edge(customer::crosses_tile_or_cell_edge(
+          environment_.network,
+          to_position(customer::to_lat_lon(customer::get_row_position(*row, epoch))),
+          to_position(customer::to_lat_lon(change.position())), epoch));
+      operation.set_itinerary_entry_epoch(
+          customer::find_last_itinerary_entry(environment_.network, *row, epoch));
+    }
   }
   if (change.has_creation()) {
     auto range = change.has_enrolment() ? choose_unused_range() : choose_range(change.creation());

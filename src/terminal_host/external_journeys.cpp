@@ -13,21 +13,19 @@ constexpr int max_journey_steps_per_call = 32;
 
 }  // namespace
 
-void ExternalTerminals::resume_journey(wire::Customer& row, bool is_takeover) {
+void ExternalTerminals::resume_journey(wire::Customer& row) const {
   const Epoch epoch = get_epoch(context_.get_time());
-  Epoch entry_epoch = is_takeover ? find_last_booking_end(row, epoch) : 0;
-  if (row.has_itinerary()) {
-    const Vec3 origin = to_position(customer::to_lat_lon(row.position()));
-    const Follower follower(row);
-    *row.mutable_position() = follower.get_position(epoch);
-    const Vec3 destination = to_position(customer::to_lat_lon(row.position()));
-    if (origin != destination && customer::is_admitted(row)) row.set_has_moved(true);
-    if (customer::crosses_tile_or_cell_edge(radio_.get_network(), origin, destination, epoch))
-      entry_epoch = std::max(entry_epoch, follower.find_last_entry(radio_.get_network(), epoch));
-  }
-  row.set_entry_epoch(std::max(row.entry_epoch(), entry_epoch));
-  update_booked_rank(row, row.booked_epoch(), epoch);
-  cache_.store_row(row);
+  const Epoch itinerary_entry_epoch =
+      customer::find_last_itinerary_entry(radio_.get_network(), row, epoch);
+  const wire::TerminalPosition position = customer::get_row_position(row, epoch);
+  if (customer::is_admitted(row) &&
+      (itinerary_entry_epoch > 0 ||
+       customer::to_lat_lon(position) != customer::to_lat_lon(row.position())))
+    row.set_has_moved(true);
+  *row.mutable_position() = position;
+  row.set_entry_epoch(std::max(
+      {row.entry_epoch(), itinerary_entry_epoch, customer::find_last_entry_epoch(row, epoch)}));
+  update_booked_rank(row, /*previous_epoch=*/0, epoch);
 }
 
 void ExternalTerminals::schedule_journey(const wire::Customer& row) {

@@ -46,6 +46,10 @@ void copy_motion(const Customer& source, Customer& target) {
   target.set_previous_entry_epoch(source.previous_entry_epoch());
 }
 
+void apply_journey_summary(Customer& row) {
+  if (customer::has_current_summary(row)) row.set_entry_epoch(row.journey_summary().entry_epoch());
+}
+
 /// Returns the terms of the last request that the terminal was given, if any.
 std::optional<ServiceTerms> get_last_terms(const Customer& row) {
   if (!row.has_desired_terms()) return std::nullopt;
@@ -105,6 +109,7 @@ void ExternalTerminals::restore_late_entry_epochs() {
 void ExternalTerminals::cache_row(Customer row) {
   restore_late_entry_epochs();
   extend_users(row.user());
+  apply_journey_summary(row);
   if (const auto previous = cache_.get_rows().find_row(to_id<UserId>(row.user()))) {
     if (row.has_itinerary() && previous->has_itinerary())
       *row.mutable_position() = previous->position();
@@ -121,7 +126,10 @@ void ExternalTerminals::start_terminals(Time process_start, bool is_takeover) {
   std::vector<UserId> users;
   visit_rows([&](Customer row) {
     const auto user = to_id<UserId>(row.user());
-    if (has_journey(row)) resume_journey(row, is_takeover);
+    if (has_journey(row) || row.has_journey_summary()) {
+      resume_journey(row);
+      cache_.store_row(row);
+    }
     terminals_.get_change_tracker().mark_changed(user);
     if (!is_recorded(row)) {
       if (is_takeover) record_release(context_, user, row.generation());
@@ -166,6 +174,8 @@ void ExternalTerminals::apply_row(Customer row) {
   if (row.is_deleted()) deleted_users_.push_back(user);
   terminals_.manage_admission(user);
   const Epoch next_epoch = get_epoch(context_.get_time()) + 1;
+  apply_journey_summary(row);
+  if (!previous && has_journey(row)) resume_journey(row);
   if (row.has_itinerary()) *row.mutable_position() = Follower(row).get_position(next_epoch);
   if (previous) {
     apply_release(row);

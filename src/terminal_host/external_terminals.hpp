@@ -83,7 +83,7 @@ class ExternalTerminals {
   /// can drop a link of the previous instance, which this instance does not know.
   void recover_move_near_takeover(const wire::Customer& row);
   /// Makes a cached row current, as if this instance had served it since its last change.
-  void resume_journey(wire::Customer& row, bool is_takeover);
+  void resume_journey(wire::Customer& row) const;
   /// Call after the radio has got the position of `row`. Also announces a step into another tile.
   void schedule_journey(const wire::Customer& row);
   void record_bookings(const wire::Customer& row);

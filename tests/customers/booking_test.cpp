@@ -1,6 +1,4 @@
 // Bookings and itineraries of customers, from the API agent to the grants.
-#include <gtest/gtest-spi.h>
-
 #include "customer/bookings.hpp"
 #include "customer/positions.hpp"
 #include "customer/wire_terms.hpp"
@@ -241,7 +239,7 @@ TEST_F(BookingTest, HostWithoutItsCacheKeepsTheRanksOfTerminalsAfterTheirItinera
   EXPECT_EQ(list_rank_epochs(), expected_epochs);
 }
 
-TEST_F(BookingTest, KnownIssueHostWithoutItsCacheRestoresTheRankOfAReturnedFerry) {
+TEST_F(BookingTest, HostWithoutItsCacheKeepsTheRankOfAReturnedFerry) {
   const std::uint32_t ferry = admit_ships(1).front();
   const Epoch start = get_current_epoch() + 10;
   wire::TerminalChange change = make_move(sea);
@@ -256,10 +254,14 @@ TEST_F(BookingTest, KnownIssueHostWithoutItsCacheRestoresTheRankOfAReturnedFerry
   EXPECT_GT(return_epoch, start + 120);
   restore_nodes({{customer_host, {}}});
   run_for(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_rank_epoch(ferry), return_epoch), "return_epoch");
+  EXPECT_EQ(get_rank_epoch(ferry), return_epoch);
+  move_users({ferry}, sea);
+  restore_nodes({{customer_host, {}}});
+  run_for(3s);
+  EXPECT_EQ(get_rank_epoch(ferry), return_epoch) << "after the end of the itinerary";
 }
 
-TEST_F(BookingTest, KnownIssueHostWithoutItsCacheRestoresTheRankOfAnOverstayer) {
+TEST_F(BookingTest, HostWithoutItsCacheKeepsTheRankOfAnOverstayer) {
   const Users ships = admit_ships(2);
   const Epoch admission_epoch = get_rank_epoch(ships[1]);
   const wire::Booking call = book_terminal(ships[0], make_itinerary(sea, sea, 0s, 4s));
@@ -268,8 +270,44 @@ TEST_F(BookingTest, KnownIssueHostWithoutItsCacheRestoresTheRankOfAnOverstayer) 
   restore_nodes({{customer_host, {}}});
   run_for(3s);
   const Epoch end_epoch = customer::get_epochs(call.itinerary()).end;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_rank_epoch(ships[0]), end_epoch), "end_epoch");
+  EXPECT_EQ(get_rank_epoch(ships[0]), end_epoch);
   EXPECT_EQ(get_rank_epoch(ships[1]), admission_epoch);
+}
+
+TEST_F(BookingTest, PositionAtTheDestinationOfAnItineraryIsNoArrival) {
+  const Users ships = admit_ships(1);
+  const LatLon destination{0, 41};
+  wire::TerminalChange change = make_move(sea);
+  *change.mutable_itinerary() = make_itinerary(sea, destination, 1s, 13s);
+  change_terminal(ships[0], {change});
+  run_for(20s);
+  const Epoch arrival_epoch = get_rank_epoch(ships[0]);
+  move_users(ships, destination);
+  restore_nodes({{customer_host, {}}});
+  run_for(3s);
+  EXPECT_EQ(get_rank_epoch(ships[0]), arrival_epoch);
+}
+
+TEST_F(BookingTest, FirstAdmissionWithinABookingHasItsRankUntilItEnds) {
+  const std::uint32_t ship = create_terminal(port);
+  const wire::Booking booking = book_terminal(ship, make_itinerary(port, port, 2s, 8s));
+  run_for(3s);
+  change_terminal(ship, {make_request(min_rate_bps)});
+  run_for(2s);
+  EXPECT_EQ(get_rank_epoch(ship), booking.rank_epoch());
+  run_for(4s);
+  EXPECT_EQ(get_rank_epoch(ship), customer::get_epochs(booking.itinerary()).end);
+}
+
+TEST_F(BookingTest, AdmissionThatRacesWithTheEndOfItsBookingDoesNotKeepItsRank) {
+  const Users ships = create_terminals(20, port);
+  const wire::Itinerary call = make_itinerary(port, port, 0s, 12s);
+  const Epoch end_epoch = customer::get_epochs(call).end;
+  for (const std::uint32_t ship : ships) book_terminal(ship, call);
+  run_for(get_epoch_start(end_epoch - 8) - cluster.get_time());
+  for (const std::uint32_t ship : ships) change_terminal(ship, {make_request(min_rate_bps)});
+  run_for(3s);
+  for (const std::uint32_t ship : ships) EXPECT_GE(get_rank_epoch(ship), end_epoch);
 }
 
 // Stored logs name revisions, so a replay must number them as the release that wrote them did.
