@@ -119,9 +119,9 @@ void BookedUsers::set_row(const wire::Customer& row) {
 void BookedUsers::set_bookings(const wire::Customer& row, Epoch epoch) {
   const auto user = to_id<UserId>(row.user());
   const wire::BookingList& list = row.booking_list();
-  // A committed change equals what `try_book` has stored.
+  // A committed creation equals what `try_book` has stored, but a replacement can have expired.
   remove_bookings(user, [&](const Booking& booking) {
-    return customer::find_booking(list, booking.id) == nullptr;
+    return booking.is_in_replacement || customer::find_booking(list, booking.id) == nullptr;
   });
   for (const wire::Booking& booking : list.bookings()) {
     if (epoch < customer::get_epochs(booking.itinerary()).end &&
@@ -153,9 +153,11 @@ std::optional<Quote> BookedUsers::try_book(UserId user, const wire::Booking& boo
   BookedLoad booked = decode_booked_load(booking);
   const std::optional<Quote> quote = try_quote_replacement(user, booking.id(), booked, test, epoch);
   if (!quote || !quote->verdict.admitted) return quote;
-  remove_bookings(user, [&](const Booking& other) { return other.id == booking.id(); });
-  add_booking(user, {booking.id(), std::move(booked),
-                     quote->verdict.reason == AdmissionReason::unprotected});
+  User& entry = users_[user];
+  for (Booking& other : entry.bookings) other.is_in_replacement = other.id == booking.id();
+  add_booking(
+      user, {booking.id(), std::move(booked), quote->verdict.reason == AdmissionReason::unprotected,
+             customer::find_booking(entry.row.booking_list(), booking.id()) != nullptr});
   schedule_review(user, epoch);
   return quote;
 }

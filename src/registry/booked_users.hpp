@@ -40,6 +40,7 @@ class BookedUsers {
   /// Replaces what decides whether a customer is within a booking, and keeps its bookings.
   void set_row(const wire::Customer& row);
   /// Tests `booking` in place of the user's one with its identifier, and keeps it if it fits.
+  /// Both then count until `set_bookings`.
   std::optional<Quote> try_book(UserId user, const wire::Booking& booking, ItineraryTest& test,
                                 Epoch epoch);
 
@@ -65,6 +66,7 @@ class BookedUsers {
     std::uint64_t id = 0;  ///< 0 for a route.
     BookedLoad booked;
     bool is_unprotected = false;
+    bool is_in_replacement = false;  ///< The old or new version of an uncommitted replacement.
     std::uint32_t reserved_bps = 0;  ///< The part of its rate that an open-ended load reserves.
     std::optional<BookedLoad> charged{};  ///< The remainder, if any. The forecast has it.
     BookingHandle handle{};               ///< Of `charged`.

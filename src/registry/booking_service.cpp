@@ -44,6 +44,10 @@ bool is_valid(const wire::BookingChange& change) {
               : change.id() != 0);
 }
 
+bool is_replacement(const wire::BookingChange& change) {
+  return change.id() != 0 && change.has_booking();
+}
+
 HostAnswer make_missing_booking_error(std::uint64_t id) {
   return make_error(HostAnswer::NOT_FOUND,
                     fmt::format("booking {:016x} does not exist, or was cancelled", id));
@@ -177,8 +181,15 @@ BookingBatch BookingService::take_batch() {
     batch.rows.emplace_back(environment_.table.get_rows().get_encoded_row(user));
   for (const UserId user : std::exchange(updated_users_, {}))
     batch.updated_rows.emplace_back(environment_.table.get_rows().get_encoded_row(user));
+  has_task_seen_replacement_ = uncommitted_replacement_count_ > 0;
+  // No other replacement starts before the first deferred request has its final verdict.
+  const auto deferred = std::ranges::find_if(requests_, &Request::is_deferred);
   for (Request& request : requests_) {
     if (batch.requests.size() == max_requests_per_task) break;
+    if (deferred != requests_.end() &&
+        ((is_replacement(request.query.change()) && &request != &*deferred) ||
+         (request.is_deferred && has_task_seen_replacement_)))
+      continue;
     // `handle_timer` ends only a request that is in no task.
     request.is_in_task = request.is_started && environment_.get_time() < request.deadline;
     if (request.is_in_task) batch.requests.push_back({request.serial, request.query, request.test});
@@ -194,6 +205,11 @@ void BookingService::finish_batch(BookingBatch& batch) {
     // Requests take their slices in turn.
     if (!answer) {
       requests_.splice(requests_.end(), requests_, request);
+      continue;
+    }
+    if (has_task_seen_replacement_ && answer->has_quote() && !answer->quote().fits()) {
+      request->is_deferred = true;
+      request->test = std::make_shared<ItineraryTest>();
       continue;
     }
     if (query.has_change()) {
@@ -234,7 +250,11 @@ void BookingService::commit_change(const Request& request, const wire::BookingCh
     answer = read_booking(change.id());
   }
   const Outcome::Kind expected_kind = refusal ? Outcome::Kind::refused : Outcome::Kind::applied;
+  const bool replaces_booking = !refusal && is_replacement(change);
+  uncommitted_replacement_count_ += replaces_booking;
+  has_task_seen_replacement_ |= replaces_booking;
   const auto handle_outcome = [=, this, ticket = request.ticket](Outcome outcome) {
+    uncommitted_replacement_count_ -= replaces_booking;
     busy_users_.erase(to_id<UserId>(change.user()));
     changed_users_.insert(to_id<UserId>(change.user()));
     const bool has_answer = answer.has_booking() && outcome.kind == expected_kind;

@@ -35,6 +35,8 @@ class BookingService {
     std::shared_ptr<ItineraryTest> test = std::make_shared<ItineraryTest>();
     bool is_in_task = false;
     Time append_deadline = infinite_time;  ///< Of a change.
+    /// It did not fit beside both versions of an uncommitted replacement, and is tested again.
+    bool is_deferred = false;
   };
 
   /// Returns false if the request is finished, or needs only its commit.
@@ -58,6 +60,8 @@ class BookingService {
   std::set<UserId> busy_users_;     ///< With a change that is started, and not applied.
   std::set<UserId> changed_users_;  ///< The forecast can differ from their rows.
   std::set<UserId> updated_users_;  ///< Likewise, but not in their bookings.
+  std::size_t uncommitted_replacement_count_ = 0;
+  bool has_task_seen_replacement_ = false;  ///< An uncommitted one, since the last `take_batch`.
   bool has_inherited_ = false;
 };
 

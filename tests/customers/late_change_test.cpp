@@ -149,6 +149,46 @@ TEST_F(LateChangeTest, LeaderAppendsNoChangeAfterItsDeadline) {
   EXPECT_EQ(count_bookings(), 0);
 }
 
+TEST_F(LateChangeTest, ExpiredReplacementLeavesOnlyTheOldBookingCharged) {
+  const auto make_large_booking = [&](std::uint32_t user, Duration start) {
+    wire::HostQuery query = make_booking(user, start);
+    *query.mutable_booking()->mutable_change()->mutable_booking()->mutable_terms() =
+        customer::to_wire_terms({50'000'000});
+    return query;
+  };
+  const auto fill_port = [&](Duration start) {
+    std::vector<std::uint64_t> ids;
+    while (true) {
+      const HostAnswer answer = send_query(make_large_booking(create_terminal(west), start));
+      if (answer.booking().bookings().empty()) return ids;
+      ids.push_back(answer.booking().bookings(0).booking().id());
+    }
+  };
+  const std::vector<std::uint64_t> ids = fill_port(10min);
+  ASSERT_GT(ids.size(), 2);
+  const auto replace_all = [&](Duration start) {
+    std::vector<HostAnswer> answers;
+    for (const std::uint64_t id : ids) {
+      wire::HostQuery query = make_large_booking(0, start);
+      query.mutable_booking()->mutable_change()->set_id(id);
+      cluster.call_node(agent, [&] {
+        dynamic_cast<ApiAgent&>(get_node(agent)).handle_query(query, [&](HostAnswer answer) {
+          answers.push_back(std::move(answer));
+        });
+      });
+    }
+    while (answers.size() < ids.size()) run_for(10ms);
+    return std::ranges::count_if(
+        answers, [](const HostAnswer& answer) { return !answer.booking().bookings().empty(); });
+  };
+  EXPECT_EQ(replace_all(10min), ids.size()) << "concurrent replacements fit a full port";
+  delay_agent(6s, 12s);
+  EXPECT_EQ(replace_all(5h), 0);
+  run_for(10s);
+  EXPECT_THAT(fill_port(10min), testing::IsEmpty());
+  EXPECT_GE(fill_port(5h).size(), ids.size() - 1);
+}
+
 TEST_F(LateChangeTest, LeaderWithAFastClockExpiresNoBookingAndNoKey) {
   const std::uint32_t user = create_with_key(7);
   book_terminal(user, 10min);
