@@ -10,4 +10,4 @@ The date stayed in its cache, and lowered the customer's rank when the instance 
 | Date every late move from its commit | Rejected: without a takeover, the terminal really arrives late, and would outrank users that came meanwhile |
 | Remember the commit's epoch of each late move, and restore it on learning of a successor | Built. The successor has used that epoch |
 
-`QueuedMoveTest` pins three of the seeds. `known_issues/test_registry_seeds.py` has one seed for each kind of failure that remains.
+`QueuedMoveTest` pins three of the seeds.

@@ -11,6 +11,8 @@ The missing invariant is that a current answer shows only what every later curre
 
 **Fix.** Such a snapshot is marked as stale, and names its generation. A response or a read from the registry with the same generation in flight takes the admission from it. A repeat keeps the timeout of an acknowledged request.
 
+The registry's search (seeds 62000052 and 81000130) then showed that the registry can start the next generation between the host's answer and its own. A response now takes the admission from any generation since the row's last release.
+
 **What remains.** After that stale answer, one without the host, or from a successor, can still show `requesting`, and a response can show a change of terms as pending. No answer that is not stale shows an admission that the registry lacks.
 
 A restarted host shows a stored acknowledgement at once, and a host keeps showing it when the registry starts the next generation without the decision.

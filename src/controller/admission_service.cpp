@@ -62,6 +62,9 @@ void AdmissionService::handle_request(const AdmissionRequest& request,
   const bool is_ledger_complete = environment_.replica.has_applied_earlier_terms();
   if (request.release && (!is_ledger_complete || proposals_.contains(user))) {
     anticipate_release(user, request.sequence);
+    // A registry that is restored meanwhile would never repeat it.
+    if (origin.is_from_registry)
+      blocked_requests_.insert_or_assign(user, std::pair(request, origin));
   }
   if (!is_ledger_complete) return;
   if (proposals_.contains(user)) {

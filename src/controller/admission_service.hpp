@@ -12,6 +12,7 @@ struct RequestOrigin {
   std::uint64_t version = 0;  ///< Of the request's report.
   AccessNodeId node{};
   std::uint32_t confirmed_epoch = 0;  ///< See `Proposal`.
+  bool is_from_registry = false;
 };
 
 class AdmissionService : private AdmissionParts {

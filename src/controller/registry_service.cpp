@@ -86,6 +86,7 @@ bool RegistryService::handle_request(const wire::MeasuredRequest& measured) {
     origin = {std::max(state->report_version, origin.version), state->uplink_node};
   }
   origin.confirmed_epoch = measured.confirmed_epoch();
+  origin.is_from_registry = true;
   admissions_.handle_request(request, origin);
   return true;
 }

@@ -198,6 +198,7 @@ void ServedUsers::handle_commit(const LedgerEntry& entry, const Proposal& propos
     if (user && user->terms != entry.terms) changes_.apply_terms(entry);
     if (!user) {
       start_serving(proposal);
+      locations_.handle_change(entry.make_report(), *planner_.find_user(entry.user));
     } else if (proposal.kind == Proposal::Kind::arrival) {
       relocate_user(entry);
     }

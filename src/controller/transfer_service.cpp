@@ -36,6 +36,8 @@ void TransferService::set_destination(LedgerEntry& entry, const TerminalReport& 
 void TransferService::redirect_request(Proposal proposal) {
   proposal.entry.state = LedgerState::transferred;
   proposal.entry.reason = AdmissionReason::none;
+  // The registry would charge those of the refused or released entry as a departing minimum.
+  proposal.entry.terms = {};
   set_destination(proposal.entry, proposal.report);
   proposal.redirected_sequence = proposal.entry.sequence;
   proposals_.submit_proposal(proposal);

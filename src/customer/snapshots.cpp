@@ -70,9 +70,12 @@ void add_live_state(const wire::UserSnapshot& live, wire::UserSnapshot& snapshot
   }
   *snapshot.mutable_links() = live.links();
   snapshot.set_uplink_rate_bps(live.uplink_rate_bps());
-  // A change that leaves the request in flight must not hide what a read has shown.
-  if (snapshot.state() == requesting_state && live.has_radio_decision() &&
-      live.pending_generation() == snapshot.pending_generation()) {
+  // Only a release ends what a read has shown. The registry can have started another generation.
+  const bool has_same_admission = live.pending_generation() == snapshot.pending_generation() ||
+                                  (snapshot.has_release_generation() &&
+                                   live.pending_generation() > snapshot.release_generation() &&
+                                   live.pending_generation() < snapshot.pending_generation());
+  if (snapshot.state() == requesting_state && live.has_radio_decision() && has_same_admission) {
     snapshot.set_state(admitted_state);
     snapshot.set_is_changing(!are_terms_equal(snapshot.terms(), live.terms()));
     *snapshot.mutable_terms() = live.terms();

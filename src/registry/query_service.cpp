@@ -354,6 +354,7 @@ wire::UserSnapshot QueryService::describe_user(UserId user) const {
   if (snapshot.state() == customer::requesting_state) {
     snapshot.set_unclamped_demand_bps(row->demand_bps());
     snapshot.set_unclamped_uplink_demand_bps(row->uplink_demand_bps());
+    snapshot.set_release_generation(row->release_generation());
   }
   return snapshot;
 }

@@ -18,6 +18,9 @@ bool ManagedAdmissions::assign_request(Terminal& terminal, std::uint32_t sequenc
                                        const ServiceTerms& terms) {
   AdmissionState& admission = terminal.admission;
   if (sequence <= admission.sequence) return false;
+  // The registry sends a reduction without a transmission, and a refusal can leave it in force.
+  if (admission.is_changing && admission.transmitted_sequence != admission.sequence)
+    client_.record_event(terminal, AdmissionEvent::request);
   admission.sequence = sequence - 1;
   if (terminal.is_admitted() || admission.phase == Phase::requesting) {
     client_.start_change(terminal, terms);

@@ -14,7 +14,8 @@ constexpr int max_journey_steps_per_call = 32;
 }  // namespace
 
 void ExternalTerminals::resume_journey(wire::Customer& row) const {
-  const Epoch epoch = get_epoch(context_.get_time());
+  // As in `apply_row`. `schedule_journey` finds only later steps and changes of bookings.
+  const Epoch epoch = get_epoch(context_.get_time()) + 1;
   const Epoch itinerary_entry_epoch =
       customer::find_last_itinerary_entry(radio_.get_network(), row, epoch);
   const wire::TerminalPosition position = customer::get_row_position(row, epoch);

@@ -12,7 +12,6 @@ constexpr int names_per_group = 2;
 constexpr int max_terminals_per_group = 3;
 /// Bounds the orders that the check must try.
 constexpr int max_open_calls_per_group = 4;
-constexpr std::uint32_t unavailable_rate_bps = 3'000'000'000;
 
 std::string make_name(std::size_t group_index, std::size_t name_index) {
   return fmt::format("ship-{}-{}", group_index, name_index);

@@ -9,6 +9,9 @@
 
 namespace skylease {
 
+/// A minimum that fits nowhere.
+inline constexpr std::uint32_t unavailable_rate_bps = 3'000'000'000;
+
 /// Random overlapping API calls through the agents of all machines. The terminals form groups that
 /// share no name, so that each group's history can be checked by itself. The first is the busiest.
 class ApiWorkload {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "customer/wire_terms.hpp"
+#include "registry/api_workload.hpp"
 #include "registry/registry_node.hpp"
 
 namespace skylease {
@@ -11,7 +12,6 @@ namespace {
 using wire::HostAnswer;
 
 constexpr std::uint32_t admitted_rate_bps = 100'000;
-constexpr std::uint32_t unavailable_rate_bps = 3'000'000'000;
 constexpr Epoch route_epochs = 400;
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "controller/controller.hpp"
 #include "controller/ledger.hpp"
+#include "registry/api_workload.hpp"
 #include "registry/registry_node.hpp"
 
 namespace skylease {
@@ -53,6 +54,8 @@ std::string find_uncharged_minimum(const SearchCluster& cluster) {
   if (!registry) return "";
   std::map<UserId, std::uint32_t> charged_rates_bps;
   for (const auto& [key, entry] : list_charges(*registry)) {
+    if (entry.terms.min_rate_bps >= unavailable_rate_bps)
+      return fmt::format("user {} is charged a minimum that never fits", to_index(entry.user));
     std::uint32_t& rate_bps = charged_rates_bps[entry.user];
     rate_bps = std::max(rate_bps, entry.terms.min_rate_bps);
   }

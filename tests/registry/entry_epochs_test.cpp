@@ -10,14 +10,14 @@
 namespace skylease::customer {
 namespace {
 
-constexpr LatLon port{0.9, 100.2};
-constexpr LatLon anchorage{0.9, 100.32};
+const LatLon port = skylease::to_lat_lon(get_tile_centre(get_tile(to_position({0.9, 100.2}))));
+const LatLon anchorage{port.lat_deg, port.lon_deg + 0.05};  // In the same tile.
 constexpr LatLon open_sea{0.9, 101.6};
 
 wire::Itinerary make_itinerary(std::initializer_list<std::pair<Epoch, LatLon>> points) {
   std::vector<Waypoint> waypoints;
   for (const auto& [epoch, position] : points) waypoints.push_back({epoch, to_position(position)});
-  return encode_itinerary(waypoints, 10, 0);
+  return encode_itinerary(waypoints, 2, 0);
 }
 
 class EntryEpochsTest : public testing::Test {
@@ -90,9 +90,10 @@ TEST_F(EntryEpochsTest, MoveAndCancellationLeaveABooking) {
 }
 
 TEST_F(EntryEpochsTest, VoyageLeavesAStationaryTerminalBehind) {
-  book_itinerary(10, make_itinerary({{1000, {0.9, 99.2}}, {3000, {0.9, 101.2}}}));
+  book_itinerary(10, make_itinerary({{1000, {port.lat_deg, port.lon_deg - 1}},
+                                     {3000, {port.lat_deg, port.lon_deg + 1}}}));
   // It passes at 2000, with 0.111 km per epoch.
-  EXPECT_NEAR(find_entry_epoch(5000), 2090, 2);
+  EXPECT_NEAR(find_entry_epoch(5000), 2018, 2);
 }
 
 TEST_F(EntryEpochsTest, RoundTripRanksFromItsReturnUnlessItPrecedesTheItinerary) {

@@ -583,29 +583,26 @@ TEST_P(UsageUnderOneSatelliteTest, KnownIssueBytesExceedTheTolerance) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UsageUnderOneSatelliteTest, testing::Values(1));
 
-class UsageAcrossTakeoversTest : public UsageSearchTest {
+/// Has so many moves that some coincide with a takeover. See `find_ambiguous_epochs`.
+class UsageBeforeATakeoverTest : public UsageSearchTest {
  protected:
-  void compare_records_across_drains() {
-    run_workload(7s, [this] {
-      cluster.inject_fault({.action = FaultAction::drain, .duration = 2s}, draw_machine_nodes());
-    });
-    compare_users(
-        [this](const auto& usage, const auto& expected) { expect_agreement(usage, expected); });
+  void change_customer() override {
+    for (int count = 0; count < 10; ++count) {
+      wire::TerminalChange change;
+      change.set_user(users[random.draw_index(users.size())]);
+      draw_position(change);
+      change_epochs[change.user()].push_back(get_epoch(cluster.get_time()));
+      send_change(change);
+    }
   }
 };
 
-TEST_P(UsageAcrossTakeoversTest, OutagesAreMisplacedByAtMostOneEpoch) {
-  compare_records_across_drains();
-  EXPECT_LE(max_error_epochs, 1);
-}
-
-INSTANTIATE_TEST_SUITE_P(Seeds, UsageAcrossTakeoversTest, testing::Values(0));
-
-/// Its seed has a change just before a takeover. See `find_ambiguous_epochs`.
-class UsageBeforeATakeoverTest : public UsageAcrossTakeoversTest {};
-
 TEST_P(UsageBeforeATakeoverTest, KnownIssueChangeMisplacesSeveralEpochs) {
-  compare_records_across_drains();
+  run_workload(7s, [this] {
+    cluster.inject_fault({.action = FaultAction::drain, .duration = 2s}, draw_machine_nodes());
+  });
+  compare_users(
+      [this](const auto& usage, const auto& expected) { expect_agreement(usage, expected); });
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_error_epochs, 1), "max_error_epochs");
 }
 

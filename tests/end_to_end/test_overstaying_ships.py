@@ -1,7 +1,7 @@
-"""A first admission within a booking ranks behind ships that have stayed beyond theirs."""
+"""A first admission within a booking ranks ahead of ships that have stayed beyond theirs."""
 
+import pytest
 import skylease
-from expected_failure import assert_promise, mark_known_issue, require_precondition
 from ring_cluster import list_users, run_for, start_ring
 
 TERMS = {"min_rate_bps": 60_000_000}
@@ -22,7 +22,6 @@ def book_port(client, start_s, end_s):
         users.append(user)
 
 
-@mark_known_issue("a first admission does not get the rank of its booking")
 def test_booked_ships_displace_those_whose_bookings_have_ended(program, tmp_path):
     with start_ring(program, tmp_path) as (cluster, client):
         first_start_s = cluster.get_status()["time_s"] + 8
@@ -30,10 +29,11 @@ def test_booked_ships_displace_those_whose_bookings_have_ended(program, tmp_path
         groups = [book_port(client, start_s, start_s + CALL_DURATION_S - 1)
                   for start_s in starts_s[:-1]]
         groups.append(book_port(client, starts_s[-1], starts_s[-1] + 3600))
-        require_precondition(all(groups), "a call ended before it was booked")
+        if not all(groups):
+            pytest.skip("a call ended before it was booked")
         for start_s, users in zip(starts_s, groups):
             cluster.wait_until_time(start_s + 0.5)
             client.update_terminals({"user": user, "admission": TERMS} for user in users)
         run_for(cluster, 6)
         suspended_users = list_users(client, "suspended") & set(groups[-1])
-        assert_promise(not suspended_users, suspended_users)
+        assert not suspended_users

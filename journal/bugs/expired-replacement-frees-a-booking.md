@@ -1,0 +1,12 @@
+# A booking's expired replacement freed its capacity
+
+**Found by** an independent model tester. Replacements of 59 bookings reached the registry after their deadline and got status 503. The full port then accepted 24 to 39 further bookings.
+
+**Cause.** The forecast replaced a booking before the commit, and the repair after the outcome compared only identifiers.
+
+**Fix.** Both versions count until the outcome, after which the row decides. An earlier test of the deadline would not suffice, because it can pass in the proposal queue after others have taken the capacity.
+A booking or quote that does not fit beside an uncommitted replacement is tested again once none is left, and no other replacement starts meanwhile.
+
+**Cost.** Replacements in a full port take one commit each, in turn. For the time of one commit, an admission there can be refused although it fits afterwards.
+
+**Test.** `LateChangeTest.ExpiredReplacementLeavesOnlyTheOldBookingCharged`.
