@@ -45,7 +45,9 @@ The promise is that a run admits at most 3% of the area's capacity less. That ca
 | `admitted`, for a population that is half as large again | 10 of 50 | -4.1 to +14.8% |
 | A second simulation of the latter, whose users arrive at one instant and not within 2 s | 0 of 50 | -16.2 to +1.7% |
 
-**The promise is missed** in 15 networks. The misses of `capacity` are by at most 8 minimums, in areas that hold at most 190. Those of `admitted` are by at most 9, except for 58 of 713 (seed 36) and 30 of 584 (seed 50), which were not traced.
+[Unused quota](bugs/unused-quota-is-never-returned.md) caused most of that, and 2 networks now miss the promise. The rest of this section describes the state before.
+
+**The promise was missed** in 15 networks. The misses of `capacity` are by at most 8 minimums, in areas that hold at most 190. Those of `admitted` are by at most 9, except for 58 of 713 (seed 36) and 30 of 584 (seed 50), which were not traced.
 
 An earlier measurement divided by the new population's admissions, and counted errors in both directions. It had 38 (`capacity`) and 33 (`admitted`) within 3%, and 33 and 6 for fcdbfdfd. The attempts below use that measure.
 

@@ -46,4 +46,4 @@ These rules apply only to a network that states [backhaul](../docs/network-model
 - A minimum is charged its rate in whole units. Minimums take at most 90% of a feeder or gateway; handovers and first units need the rest.
 - All minimums together must fit in all gateways but the largest, and with their dedicated copies in all of them.
 - A bent pipe carries only what the gateways in its view carry. Each tile reserves there for its worst single failure.
-- Best-effort floors are tested against the same limits, but each region counts only the users that it knows.
+- Best-effort floors are tested against the same limits, with [the loads that the other regions publish](bugs/regions-each-sell-the-gateways.md).

@@ -55,6 +55,8 @@ the ledgers' own model, as a share of the area and of its worst tile:
 More screening was expected to close the gap in wide areas, and did not. The search with the same screening already finds most of that excess, so it comes mostly from the order of packing
 and from the limit of 46 samples. The optimum is 11 to 30% above what the two such areas that were solved admit.
 
+Most of that excess was [an error of the search](bugs/full-areas-are-oversold.md), which also has the later figures.
+
 A tile that grows beside full ones causes about 8 scans, which was so before. They now reuse the area's screening until a fifth of its load has moved. That took seed 2020 from
 0.73 to 0.47 s and seed 2021 from 1.41 to 1.27 s, and gained nothing in wide areas, whose grid costs more than their screening.
 
@@ -63,7 +65,7 @@ A tile that grows beside full ones causes about 8 scans, which was so before. Th
 One search serves `status` and `apply`. It surveys each tile, scans each contended area, and places the required loads on empty beams at the selected instants.
 
 - **Replaying the requests** was the first idea for `apply`. A fresh forecast admits up to 6% less than one that has filled an area over time, so it would refuse any change near a full area.
-- **`status`** omits an excess below 3% plus 0.2% per competing tile, up to 16%, which is the error in the table above. Without that, 3 of the first 16 full areas raised the alert.
+- **`status`** omits an excess below 1% per contended tile, up to 3%. It was 3 to 16% while the search [overstated the excess](bugs/full-areas-are-oversold.md).
 - **`apply`** searches the old and the new network without a tolerance, so the error cancels, and refuses a growth of over 2% of the area's minimums.
 - The search runs only in runs of an hour or more. It does 30,000 links of work per epoch, and pauses for nine times its duration.
 

@@ -8,6 +8,7 @@ const std::vector<RegionId>& BorderShares::get_nearby_regions(TileId tile) {
   if (std::exchange(network_revision_, network_.revision) != network_.revision) {
     reach_.handle_network_change();
     regions_by_tile_group_.clear();
+    has_gateway_limits_ = has_gateway_limits(network_);
   }
   const auto [entry, inserted] = regions_by_tile_group_.try_emplace(get_tile_group(tile));
   for (std::size_t index = 0; inserted && index < network_.regions.size(); ++index) {
@@ -28,16 +29,45 @@ double BorderShares::count_reserved_users(TileId tile, Epoch epoch) {
   return neighbour_count * unconfirmed_count;
 }
 
+// During a cut, each side takes at most its regions' part of the room.
+double BorderShares::count_reserved_gateway_users(Epoch epoch) {
+  double count = 0;
+  for (std::size_t index = 0; index < gateway_sharers_.size(); ++index) {
+    if (network_.regions[index].can_have_users(epoch)) count += gateway_sharers_[index].total_count;
+  }
+  return count;
+}
+
 void BorderShares::add_admission(TileId tile, std::uint64_t revision) {
-  for (const RegionId region : get_nearby_regions(tile)) {
-    Neighbour& neighbour = neighbours_[region];
-    ++neighbour.counts_by_revision[revision];
-    ++neighbour.total_count;
+  for (const RegionId region : get_nearby_regions(tile))
+    neighbours_[region].add_admission(revision);
+  if (!has_gateway_limits_) return;
+  gateway_sharers_.resize(network_.regions.size());
+  for (std::size_t index = 0; index < gateway_sharers_.size(); ++index) {
+    if (index != to_index(region_)) gateway_sharers_[index].add_admission(revision);
   }
 }
 
 void BorderShares::handle_receipt(RegionId neighbour, std::uint64_t revision) {
-  auto& [counts, total_count] = neighbours_[neighbour];
+  neighbours_[neighbour].handle_receipt(revision);
+  if (to_index(neighbour) < gateway_sharers_.size())
+    gateway_sharers_[to_index(neighbour)].handle_receipt(revision);
+}
+
+bool BorderShares::awaits_receipt(RegionId neighbour) const {
+  const auto found = neighbours_.find(neighbour);
+  return (found != neighbours_.end() && found->second.total_count > 0) ||
+         (to_index(neighbour) < gateway_sharers_.size() &&
+          gateway_sharers_[to_index(neighbour)].total_count > 0);
+}
+
+void BorderShares::Neighbour::add_admission(std::uint64_t revision) {
+  ++counts_by_revision[revision];
+  ++total_count;
+}
+
+void BorderShares::Neighbour::handle_receipt(std::uint64_t revision) {
+  auto& counts = counts_by_revision;
   for (; !counts.empty() && counts.begin()->first < revision; counts.erase(counts.begin()))
     total_count -= counts.begin()->second;
 }

@@ -5,11 +5,12 @@
 #include <map>
 
 #include "forecast/borders.hpp"
+#include "topology/backhaul.hpp"
 
 namespace skylease::controller {
 
-/// Where N regions share beams or cells, each takes at most one Nth of the room until the others
-/// have confirmed its loads. No timeout renews a share.
+/// Where N regions share beams, cells or backhaul, each takes at most one Nth of the room until the
+/// others have confirmed its loads. No timeout renews a share.
 class BorderShares {
  public:
   BorderShares(const Network& network, RegionId region)
@@ -17,17 +18,19 @@ class BorderShares {
 
   /// Returns how many users must still fit in `tile` for the other regions' shares.
   double count_reserved_users(TileId tile, Epoch epoch);
+  /// The same for the gateways, which all regions share.
+  double count_reserved_gateway_users(Epoch epoch);
   /// The publications after `revision` will have the load of this admission.
   void add_admission(TileId tile, std::uint64_t revision);
   void handle_receipt(RegionId neighbour, std::uint64_t revision);
-  bool awaits_receipt(RegionId neighbour) const {
-    const auto found = neighbours_.find(neighbour);
-    return found != neighbours_.end() && found->second.total_count > 0;
-  }
+  bool awaits_receipt(RegionId neighbour) const;
 
  private:
-  /// The admissions near one region that it has not confirmed.
+  /// Admissions that one region has not confirmed.
   struct Neighbour {
+    void add_admission(std::uint64_t revision);
+    void handle_receipt(std::uint64_t revision);
+
     std::map<std::uint64_t, std::size_t> counts_by_revision;
     std::size_t total_count = 0;
   };
@@ -38,8 +41,10 @@ class BorderShares {
   RegionId region_;
   forecast::BeamReach reach_;
   std::uint32_t network_revision_ = network_.revision;
+  bool has_gateway_limits_ = has_gateway_limits(network_);
   boost::unordered_flat_map<std::uint32_t, std::vector<RegionId>> regions_by_tile_group_;
-  std::map<RegionId, Neighbour> neighbours_;
+  std::map<RegionId, Neighbour> neighbours_;  ///< Of the admissions near each region.
+  std::vector<Neighbour> gateway_sharers_;  ///< Of all admissions under gateway limits, by region.
 };
 
 }  // namespace skylease::controller

@@ -49,14 +49,18 @@ struct ForecastWorker::SharedState {
     }
     const AdmissionLoad& load = command.load;
     const double reserved_count = shares.count_reserved_users(load.tile, epoch);
-    if (reserved_count > 0 &&
-        min_room_factor * reserved_count >= forecast.count_spare_users(load)) {
+    const double reserved_gateway_count = shares.count_reserved_gateway_users(epoch);
+    const bool exceeds_gateway_share =
+        reserved_gateway_count > 0 &&
+        reserved_gateway_count + 1 > forecast.count_spare_gateway_users();
+    if (exceeds_gateway_share || (reserved_count > 0 && min_room_factor * reserved_count >=
+                                                            forecast.count_spare_users(load))) {
       // The evaluation also brings the count up to date.
       const std::optional<AdmissionVerdict> verdict = forecast.try_evaluate_request(load, epoch);
       if (!verdict) return false;
       command.verdict = *verdict;
       if (!verdict->admitted) return true;
-      if (reserved_count >= forecast.count_spare_users(load)) {
+      if (exceeds_gateway_share || reserved_count >= forecast.count_spare_users(load)) {
         command.verdict = {.reason = AdmissionReason::commit_timeout};
         is_share_used = true;
         return true;

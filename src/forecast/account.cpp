@@ -1,10 +1,10 @@
 #include "forecast/account.hpp"
 
+#include <utility>
+
 namespace skylease::forecast {
 namespace {
 
-/// A tile keeps quota that it does not use for this long after a survey.
-constexpr Epoch chunk_lifetime_epochs = 150;
 constexpr double max_chunk_fraction = 0.25;
 
 }  // namespace
@@ -88,8 +88,8 @@ double TileAccount::get_released_load() const {
 
 bool TileAccount::trim_quota(Epoch epoch) {
   const double required = get_required();
-  const bool keeps_chunk =
-      quota.is_verified && required > 0 && epoch < quota.survey_epoch + chunk_lifetime_epochs;
+  const bool keeps_chunk = !std::exchange(quota.is_chunk_revoked, false) && quota.is_verified &&
+                           required > 0 && epoch < quota.survey_epoch + chunk_lifetime_epochs;
   const double target = keeps_chunk ? get_target_quota(required, quota.limit) : required;
   const double restricted_target = get_restricted_load();
   const bool trims_restricted_quota = restricted_target < quota.restricted.reserved;

@@ -14,6 +14,9 @@ inline constexpr double heavy_load_fraction = 0.02;
 /// A tile is *contended* once this fraction of its capacity is reserved or requested.
 inline constexpr double contended_fraction = 0.5;
 
+/// A tile keeps quota that it does not use for this long after a survey.
+inline constexpr Epoch chunk_lifetime_epochs = 150;
+
 /// Returns `required` and a chunk for later requests. Chunks shrink with the free capacity, so
 /// little quota is unused when the beams become full. Requests for `waiting_load` are known.
 double get_target_quota(double required, double limit, double waiting_load = 0);
@@ -45,6 +48,8 @@ struct Quota {
   bool shares_overdraft = false;
   /// The last survey refused nothing, or much load has been released since.
   bool may_have_room = false;
+  /// A tile in reach was refused, so the next rebuild takes all unused quota.
+  bool is_chunk_revoked = false;
   RestrictedQuota restricted;
 };
 

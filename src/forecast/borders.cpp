@@ -46,7 +46,7 @@ void BeamReach::handle_network_change() {
   if (has_bent_pipes(network_) && has_gateway_limits(network_))
     reach_km_ = 2 * (radius_km + compute_max_footprint_radius_km(network_, feeder_mask_deg));
   min_dot_product_ = get_min_dot_product(reach_km_);
-  max_shared_distance_km_ = max_beam_diameter_km;
+  max_shared_distance_km_ = reach_km_;
   for (const GroundCell& cell : network_.cells)
     max_shared_distance_km_ = std::max(max_shared_distance_km_, 2 * cell.radius_km);
   regions_.assign(network_.regions.size(), {});

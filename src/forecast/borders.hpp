@@ -23,8 +23,8 @@ class BeamReach {
   bool can_share_beam(const Vec3& first, const Vec3& second) const {
     return dot(first, second) >= min_dot_product_;
   }
-  /// Returns true for every tile that can share a beam or cell with a tile of `region`, and for
-  /// some that are a few hundred kilometres farther.
+  /// Returns true for every tile that is in reach of a tile of `region` or can share a cell with
+  /// one, and for some that are a few hundred kilometres farther.
   bool is_near_region(TileId tile, RegionId region);
 
  private:
@@ -37,7 +37,7 @@ class BeamReach {
 
   const Network& network_;
   double footprint_radius_km_ = 0;
-  double max_shared_distance_km_ = 0;  ///< The diameter of the widest beam or cell.
+  double max_shared_distance_km_ = 0;  ///< The reach, or the diameter of the widest cell.
   double reach_km_ = 0;
   double min_dot_product_ = 0;
   std::vector<RegionIndex> regions_;

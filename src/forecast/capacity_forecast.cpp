@@ -51,10 +51,14 @@ class CapacityForecast::Implementation {
       loads.push_back(account->get_own_load(get_typical_links(*account)));
     }
     evaluator.get_cell_budgets().append_rows(reach, neighbour, loads);
+    if (const std::optional<TileLoad> row = evaluator.get_gateway_pool().make_row())
+      loads.push_back(*row);
     return loads;
   }
 
   void set_foreign_load(const TileLoad& load) {
+    if (to_index(load.tile) == gateway_row_key)
+      return evaluator.get_gateway_pool().set_foreign_row(load);
     if (to_index(load.tile) >= first_cell_row_key && to_index(load.tile) < end_row_key)
       return evaluator.get_cell_budgets().set_foreign_row(load);
     if (to_index(load.tile) >= tile_count) return;
@@ -221,6 +225,10 @@ void CapacityForecast::remove_load(const AdmissionLoad& load) {
 
 double CapacityForecast::count_spare_users(const AdmissionLoad& load) {
   return implementation_->evaluator.count_spare_users(load);
+}
+
+double CapacityForecast::count_spare_gateway_users() const {
+  return implementation_->evaluator.count_spare_gateway_users();
 }
 
 std::size_t CapacityForecast::find_min_path_count(TileId tile, Epoch epoch) {

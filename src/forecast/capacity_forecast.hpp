@@ -75,9 +75,11 @@ struct AreaCapacity {
 inline constexpr std::uint32_t first_cell_row_key = tile_count + 1;
 inline constexpr std::uint32_t rows_per_cell = 2;
 inline constexpr std::uint32_t end_row_key = first_cell_row_key + (rows_per_cell << 16);
+/// The row of `forecast::GatewayPool::make_row`. No cell has this key.
+inline constexpr std::uint32_t gateway_row_key = end_row_key - 1;
 
 /// A tile's load on satellites, as the rates that would take as many units in clear sky, or a row
-/// of `forecast::CellBudget::make_rows`.
+/// of `forecast::CellBudget::make_rows` or `forecast::GatewayPool::make_row`.
 struct TileLoad {
   TileId tile{};
   std::uint32_t min_rate_kbps = 0;
@@ -153,6 +155,8 @@ class CapacityForecast {
   /// survey and the loads added since, or infinity if there was none. Takes constant time. After
   /// `try_evaluate_request` has admitted `load`, the result is about exact.
   double count_spare_users(const AdmissionLoad& load);
+  /// Returns how many more best-effort users fit in all gateways together.
+  double count_spare_gateway_users() const;
   /// Returns the fewest satellites that cover `tile` at any instant of the horizon. Bent pipes that
   /// fail with one gateway can count as one. It reserves nothing. A result above 4 is only a
   /// lower bound.
@@ -177,8 +181,8 @@ class CapacityForecast {
   /// False while the samples are incomplete. Further calls of `advance_epoch` complete them sooner.
   bool is_window_complete() const;
 
-  /// Returns the region's own tiles that can share a beam with `neighbour`, and its use of border
-  /// cells near it. A load that has returned to 0 stays listed.
+  /// Returns the region's own tiles that can share a beam with `neighbour`, its use of border
+  /// cells near it, and its use of limited gateways. A load that has returned to 0 stays listed.
   std::vector<TileLoad> get_border_loads(RegionId neighbour) const;
   /// Replaces the load of each listed tile. Tiles of this region and invalid tiles are ignored.
   void set_foreign_loads(std::span<const TileLoad> loads);

@@ -10,7 +10,7 @@ constexpr double max_mean_displacement_km = 0.5;
 /// Limits on the product of the satellites in view and the clusters or the resulting samples. With
 /// few satellites capacity varies most, and a scan can afford the most detail.
 constexpr std::size_t max_cluster_link_count = 400;
-constexpr std::size_t max_sample_link_count = 500;
+constexpr std::size_t max_sample_link_count = 1000;
 constexpr int min_budgeted_satellite_count = 5;
 constexpr std::size_t samples_per_cluster = 8;
 
@@ -23,7 +23,7 @@ constexpr int sharing_iteration_count = 4;
 /// Keeps the weight of a cluster without usable links finite.
 constexpr float min_weighted_ratio = 1e-3F;
 
-constexpr std::size_t max_screening_cluster_count = 4;
+constexpr std::size_t max_screening_cluster_count = 8;
 /// In-line events last for whole intervals, so this step misses none.
 constexpr Epoch screening_step_epochs = avoidance_interval_epochs;
 constexpr std::size_t screened_instant_count = 400;
@@ -298,13 +298,15 @@ void ContentionScan::scan_interval(std::span<const Epoch> epochs,
   std::ranges::transform(clusters_, penalties.begin(), [&](const Cluster& cluster) {
     return sky.compute_penalties(cluster.account->centre, cluster.counts_in_line_events);
   });
+  // The table's error can hide the epochs in which a link falls to a lower modulation.
+  const FootprintTable* const table =
+      round_ == Round::refinement ? nullptr : &window_.get_footprint_table();
   for (std::size_t epoch_index = 0; epoch_index < epochs.size(); ++epoch_index) {
     if (epoch_index > 0) sky.set_epoch(epochs[epoch_index]);
     LinkLists links;
     for (std::size_t index = 0; index < clusters_.size(); ++index) {
       links.add_list([&](std::vector<TileLink>& list) {
-        sky.append_links(clusters_[index].account->centre, penalties[index], list,
-                         &window_.get_footprint_table());
+        sky.append_links(clusters_[index].account->centre, penalties[index], list, table);
       });
     }
     share_beams(links, sky,
@@ -355,7 +357,9 @@ void ContentionScan::finish_round() {
   if (ignores_instants) remove_ignored_instants();
   selected_epochs_ = select_tightest_epochs(max_sample_count_);
   if (std::exchange(round_, Round::refinement) == Round::refinement || ignores_instants) return;
+  for (Cluster& cluster : clusters_) cluster.capacity_ratios.clear();
   for (const Epoch selected : selected_epochs_) {
+    pending_epochs_.push_back(selected);
     const Epoch step_epochs =
         selected > grid_end_epoch_ ? screening_step_epochs : coarse_step_epochs;
     for (Epoch offset = fine_step_epochs; offset < step_epochs; offset += fine_step_epochs) {
@@ -363,6 +367,8 @@ void ContentionScan::finish_round() {
       pending_epochs_.push_back(std::min(selected + offset, end_epoch_));
     }
   }
+  std::ranges::sort(pending_epochs_, std::greater());
+  pending_epochs_.erase(std::ranges::unique(pending_epochs_).begin(), pending_epochs_.end());
 }
 
 void ContentionScan::remove_ignored_instants() {

@@ -216,6 +216,12 @@ LinkOutlook Evaluator::get_link_outlook(const AdmissionLoad& located_load, int c
           .epoch = account.outlook.sparsest_epoch};
 }
 
+double Evaluator::count_spare_gateway_users() {
+  const double floor_kbps = unit_costs_.get_user_cost({}).backhaul_kbps;
+  return floor_kbps > 0 ? gateway_pool_.get_spare_floor_kbps() / floor_kbps
+                        : std::numeric_limits<double>::infinity();
+}
+
 double Evaluator::count_spare_users(const AdmissionLoad& load) {
   const TileAccount& account = find_account(load.tile);
   const UserCost cost = unit_costs_.get_user_cost(load);

@@ -81,6 +81,7 @@ class Evaluator {
 
   LinkOutlook get_link_outlook(const AdmissionLoad& located_load, int cell_count);
   double count_spare_users(const AdmissionLoad& load);
+  double count_spare_gateway_users();
   std::unique_ptr<ResumableSearch> make_shortfall_search(bool tolerates_error) {
     return std::make_unique<ShortfallSearch>(
         reservations_.make_shortfall_search(gateway_pool_, tolerates_error));

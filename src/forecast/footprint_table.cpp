@@ -16,7 +16,7 @@ void FootprintTable::add_band(const SatelliteFrame& frame, int bin_offset_db) {
     const auto [beam, planned_snr_db] =
         find_primary_beam(frame, offset_km + frame.position * (height_km / frame.radius_km));
     const double snr_db = planned_snr_db - bin_offset_db;
-    if (snr_db < lowest_bin_snr_db) {
+    if (snr_db < get_lowest_shifted_snr_db(bin_offset_db)) {
       grid.push_back({.beam = beam, .snr_bin = no_signal_bin});
       // The corners of the grid are outside the footprint.
       has_entries_without_signal_ |=

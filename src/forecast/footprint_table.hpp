@@ -12,7 +12,7 @@ namespace skylease::forecast {
 /// network.
 class FootprintTable {
  public:
-  /// The bin of an SNR below the lowest bin.
+  /// The bin of an SNR below `get_lowest_shifted_snr_db`.
   static constexpr SnrBin no_signal_bin = UINT8_MAX;
 
   struct Entry {

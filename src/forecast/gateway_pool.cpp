@@ -1,10 +1,17 @@
 #include "forecast/gateway_pool.hpp"
 
+#include <cmath>
 #include <utility>
 
 #include "topology/backhaul.hpp"
 
 namespace skylease::forecast {
+namespace {
+
+/// The sum of all regions' rows must fit in 32 bits.
+constexpr double kbps_per_row_step = 16;
+
+}  // namespace
 
 bool has_spare_gateway(const Network& network, Epoch epoch) {
   const auto is_in_use = [&](const GatewaySite& gateway) { return gateway.is_in_use(epoch); };
@@ -28,6 +35,21 @@ void GatewayPool::set_epoch(Epoch epoch) {
 void GatewayPool::update_user(const ServiceTerms& terms, const UserCost& cost, int sign) {
   (terms.min_rate_bps > 0 ? minimum_kbps_ : best_effort_kbps_) += sign * cost.backhaul_kbps;
   if (has_dedicated_copy(terms)) copy_kbps_ += sign * cost.backhaul_kbps;
+}
+
+std::optional<TileLoad> GatewayPool::make_row() const {
+  if (capacity_kbps_ >= unlimited_kbps) return std::nullopt;
+  const auto to_steps = [](double rate_kbps) {
+    // The tolerance drops the rounding residue of additions and removals.
+    return static_cast<std::uint32_t>(
+        std::clamp<double>(std::ceil(rate_kbps / kbps_per_row_step - 1e-3), 0, UINT32_MAX));
+  };
+  return TileLoad{to_id<TileId>(gateway_row_key), to_steps(minimum_kbps_ + copy_kbps_),
+                  to_steps(best_effort_kbps_)};
+}
+
+void GatewayPool::set_foreign_row(const TileLoad& row) {
+  foreign_kbps_ = kbps_per_row_step * (1.0 * row.min_rate_kbps + row.best_effort_kbps);
 }
 
 double GatewayPool::get_excess_share(double booked_kbps) const {

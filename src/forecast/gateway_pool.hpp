@@ -18,6 +18,11 @@ class GatewayPool {
   /// Adds a user for `sign` 1, and removes it for -1.
   void update_user(const ServiceTerms& terms, const UserCost& cost, int sign);
 
+  /// Returns the rate of all floors for other regions, if all gateways have a limit.
+  std::optional<TileLoad> make_row() const;
+  /// `row` is the sum of the rows of all other regions.
+  void set_foreign_row(const TileLoad& row);
+
   bool has_spare_gateway() const { return has_spare_gateway_; }
   /// Returns the share of the minimums that does not fit after the loss of the largest gateway, or
   /// with dedicated copies and without a loss, beside `booked_kbps` of bookings.
@@ -25,7 +30,7 @@ class GatewayPool {
   bool is_limited() const { return surviving_kbps_ < unlimited_kbps; }
   /// Returns what best-effort floors and minimums leave free without a loss; negative if too much.
   double get_spare_floor_kbps() const {
-    return capacity_kbps_ - minimum_kbps_ - copy_kbps_ - best_effort_kbps_;
+    return capacity_kbps_ - minimum_kbps_ - copy_kbps_ - best_effort_kbps_ - foreign_kbps_;
   }
 
  private:
@@ -37,6 +42,7 @@ class GatewayPool {
   double minimum_kbps_ = 0;
   double copy_kbps_ = 0;
   double best_effort_kbps_ = 0;
+  double foreign_kbps_ = 0;
 };
 
 }  // namespace skylease::forecast

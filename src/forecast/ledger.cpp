@@ -84,6 +84,12 @@ void BeamLedger::release_reservation(TileLinks links, std::span<const float> res
   if (links.routes != nullptr) add_backhaul_use(links, reservation, -1);
 }
 
+float BeamLedger::get_overdraft_units(TileLinks links) const {
+  float units = links.routes != nullptr ? get_backhaul_overdraft_units(links) : 0;
+  for (const TileLink& link : links) units = std::max(units, -get_balance(link));
+  return units;
+}
+
 bool BeamLedger::is_reserved_above(TileLinks links, float fraction) const {
   if (links.routes != nullptr && has_backhaul_reserved_above(links, fraction)) return true;
   return std::ranges::any_of(links, [&](const TileLink& link) {

@@ -46,6 +46,8 @@ class BeamLedger {
   }
   /// True if that holds for any beam, feeder or gateway of `links`.
   bool is_reserved_above(TileLinks links, float fraction) const;
+  /// Returns the `slack_units` with which no beam, feeder or gateway of `links` is overdrawn.
+  float get_overdraft_units(TileLinks links) const;
   /// Returns what keeps `load` more reference units from fitting, without an epoch.
   Bottleneck find_bottleneck(TileLinks links, const Efficiency& efficiency, double load) const;
 
@@ -71,6 +73,7 @@ class BeamLedger {
   void reserve_routed_load(TileLinks links, const Efficiency& efficiency, double load,
                            std::span<float> reservation, float slack_units);
   void add_backhaul_use(TileLinks links, std::span<const float> reservation, int sign);
+  float get_backhaul_overdraft_units(TileLinks links) const;
   bool has_backhaul_reserved_above(TileLinks links, float fraction) const;
 
   Constraint constraint_;

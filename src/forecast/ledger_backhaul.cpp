@@ -96,6 +96,20 @@ void BeamLedger::add_backhaul_use(TileLinks links, std::span<const float> reserv
     add_to_entry(used_gateway_kbps_, to_index(gateway), sign * reservation[index++]);
 }
 
+float BeamLedger::get_backhaul_overdraft_units(TileLinks links) const {
+  double used_fraction = 0;
+  for (const TileLink& link : links) {
+    const Route& route = links.get_route(link);
+    used_fraction = std::max(used_fraction, get_entry(used_feeder_kbps_, links.get_slot(link)) /
+                                                std::max(route.feeder_kbps, 1.0));
+    for (const GatewayId gateway : route.gateways) {
+      used_fraction = std::max(used_fraction, get_entry(used_gateway_kbps_, to_index(gateway)) /
+                                                  std::max(links.get_gateway_kbps(gateway), 1.0));
+    }
+  }
+  return std::max(0.0F, static_cast<float>(used_fraction * units_per_beam) - empty_beam_units_);
+}
+
 bool BeamLedger::has_backhaul_reserved_above(TileLinks links, float fraction) const {
   return std::ranges::any_of(links, [&](const TileLink& link) {
     return get_feeder_balance_kbps(links, link, fraction) < 0 ||

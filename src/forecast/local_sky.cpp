@@ -39,6 +39,7 @@ Penalties LocalSky::compute_penalties(const Vec3& centre, bool counts_in_line_ev
 
 void LocalSky::append_links(const Vec3& centre, const Penalties& penalties,
                             std::vector<TileLink>& links, const FootprintTable* table) const {
+  const double lowest_snr_db = get_lowest_shifted_snr_db(bin_offset_db_);
   for (std::uint32_t index = 0; index < frames_.size(); ++index) {
     const auto& [satellite, frame] = frames_[index];
     if (!is_above_mask(frame, centre)) continue;
@@ -48,9 +49,9 @@ void LocalSky::append_links(const Vec3& centre, const Penalties& penalties,
                                     ? table->estimate_primary_beam(frame, centre, bin_offset_db_)
                                     : find_primary_beam(frame, centre);
     const double bin_snr_db = snr_db - bin_offset_db_;
-    if (bin_snr_db >= lowest_bin_snr_db)
-      links.push_back(
-          {index * routes_.beams_per_slot + beam, get_snr_bin(bin_snr_db - penalty_db)});
+    if (bin_snr_db < lowest_snr_db) continue;
+    links.push_back({index * routes_.beams_per_slot + beam,
+                     get_snr_bin(std::max(bin_snr_db - penalty_db, lowest_snr_db))});
   }
 }
 

@@ -9,6 +9,8 @@ constexpr Epoch min_cycle_epochs = 20;
 /// The regular samples that parallel workers rebuild in one step.
 constexpr std::size_t parallel_sample_count = 4;
 constexpr Epoch check_interval_epochs = 10;
+/// A refusal revokes the chunks of the nearby tiles that have had no survey for this long.
+constexpr Epoch idle_epochs = 10;
 constexpr double urgent_released_fraction = 0.1;
 
 }  // namespace
@@ -24,7 +26,7 @@ void RebuildCycle::cancel_cycle() {
 void RebuildCycle::continue_cycle(Epoch epoch, std::size_t max_work) {
   while (excess_work_ < max_work) {
     if (remaining_count_ == 0) {
-      if (!needs_cycle_ || epoch < next_cycle_epoch_) break;
+      if ((!needs_cycle_ && epoch < chunk_expiry_epoch_) || epoch < next_cycle_epoch_) break;
       start_cycle(epoch);
     }
     excess_work_ += rebuild_next_samples();
@@ -64,8 +66,11 @@ void RebuildCycle::handle_refusal(const BeamReach& reach, const TileAccount& acc
   next_check_epoch = epoch + check_interval_epochs;
   double held_load = 0;
   double released_load = 0;
-  for (const TileAccount* other :
-       accounts_.find_accounts_within(account.centre, reach.get_reach_km())) {
+  for (TileAccount* other : accounts_.find_accounts_within(account.centre, reach.get_reach_km())) {
+    // The chunk of a tile with recent requests shrinks with its limit.
+    if (other->quota.survey_epoch + idle_epochs < epoch &&
+        other->quota.reserved > other->get_required())
+      needs_cycle_ = other->quota.is_chunk_revoked = true;
     held_load += other->quota.get_held_load();
     released_load += other->get_released_load();
   }
@@ -78,8 +83,12 @@ void RebuildCycle::start_cycle(Epoch epoch) {
   needs_cycle_ = false;
   next_cycle_epoch_ = epoch + min_cycle_epochs;
   remaining_count_ = regular_sample_count;
+  chunk_expiry_epoch_ = Lifetime::unbounded;
   for (TileAccount& account : accounts_) {
-    if (!account.trim_quota(epoch)) continue;
+    const bool is_trimmed = account.trim_quota(epoch);
+    if (account.quota.reserved > account.get_required())
+      chunk_expiry_epoch_ = epoch + chunk_lifetime_epochs;
+    if (!is_trimmed) continue;
     for (LocalArea& area : window_.get_areas()) area.is_changed |= area.contains(account.centre);
   }
   for (LocalArea& area : window_.get_areas()) area.awaits_rebuild = area.is_changed;

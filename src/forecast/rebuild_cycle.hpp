@@ -22,8 +22,8 @@ class RebuildCycle {
   /// Continues the cycle, or starts one if it is due. It works in whole samples, and does
   /// `max_work` links per call on average.
   void continue_cycle(Epoch epoch, std::size_t max_work);
-  /// Starts an urgent cycle if released users still hold much of the quota that
-  /// competes with `account`.
+  /// Revokes the chunks of idle tiles that compete with `account`. Starts an urgent cycle if
+  /// released users still hold much of the competing quota.
   void handle_refusal(const BeamReach& reach, const TileAccount& account, Epoch epoch);
   bool is_urgent() const { return urgent_start_epoch_.has_value(); }
 
@@ -40,6 +40,8 @@ class RebuildCycle {
   std::size_t remaining_count_ = 0;
   std::size_t excess_work_ = 0;  ///< What the budgets of the past calls have not paid for.
   Epoch next_cycle_epoch_ = std::numeric_limits<Epoch>::min();
+  /// A cycle is then due without a change of demand, to take the chunks that the last one left.
+  Epoch chunk_expiry_epoch_ = Lifetime::unbounded;
   Epoch next_urgent_epoch_ = std::numeric_limits<Epoch>::min();
   std::optional<Epoch> urgent_start_epoch_;
   /// By tile group, from when a refusal looks for released quota again.

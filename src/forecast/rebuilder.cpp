@@ -1,5 +1,6 @@
 #include "forecast/rebuilder.hpp"
 
+#include <cmath>
 #include <deque>
 #include <numeric>
 
@@ -10,6 +11,16 @@ namespace {
 /// not exchange them.
 constexpr std::array repair_slack_fractions = {0.3F, 0.09F, 0.027F, 0.0F};
 constexpr float nearly_full_fraction = 0.9F;
+/// While beams stay overdrawn, further passes lower the slack geometrically between these limits.
+constexpr float first_balancing_slack_fraction = 0.1F;
+constexpr float last_balancing_slack_fraction = 0.002F;
+/// A trial reports its overdraft, so it must come closer to the least possible one.
+constexpr int trial_balancing_pass_count = 32;
+constexpr int quota_balancing_pass_count = 8;
+/// Balancing also moves the tiles whose beams could make room for the overdrawn ones.
+constexpr float balanced_fraction = 0.7F;
+/// Less is the residue of rounding.
+constexpr float negligible_overdraft_units = 0.1F;
 /// The work of visiting an account, besides its links.
 constexpr std::size_t account_work = 2;
 constexpr std::size_t typical_link_count = 20;
@@ -29,7 +40,8 @@ struct Reservation {
 };
 
 /// Returns the work done, in links.
-std::size_t reserve_loads(std::span<Reservation> reservations, BeamLedger& ledger) {
+std::size_t reserve_loads(std::span<Reservation> reservations, BeamLedger& ledger,
+                          int balancing_pass_count) {
   std::size_t work = 0;
   std::size_t amount_count = 0;
   for (Reservation& each : reservations) {
@@ -44,6 +56,11 @@ std::size_t reserve_loads(std::span<Reservation> reservations, BeamLedger& ledge
   };
   for (const Reservation& each : reservations)
     ledger.reserve_load(each.links, *each.efficiency, each.load, get_amounts(each));
+  const auto repeat_placement = [&](const Reservation& each, float slack_units) {
+    ledger.release_reservation(each.links, get_amounts(each));
+    ledger.reserve_load(each.links, *each.efficiency, each.load, get_amounts(each), slack_units);
+    work += each.links.size() / 4;
+  };
   // The order of placement can fill or overdraw beams while others have room. Placing their tiles
   // again moves those that have an alternative, which frees capacity for those that have none.
   for (const float slack_fraction : repair_slack_fractions) {
@@ -52,12 +69,27 @@ std::size_t reserve_loads(std::span<Reservation> reservations, BeamLedger& ledge
     for (const Reservation& each : reservations) {
       if (!ledger.is_reserved_above(each.links, nearly_full_fraction)) continue;
       has_full_beam = true;
-      ledger.release_reservation(each.links, get_amounts(each));
-      ledger.reserve_load(each.links, *each.efficiency, each.load, get_amounts(each),
-                          units_per_beam * slack_fraction);
-      work += each.links.size() / 4;
+      repeat_placement(each, units_per_beam * slack_fraction);
     }
-    if (!has_full_beam) break;
+    if (!has_full_beam) return work;
+  }
+  // A load that does not fit is spread over all of its beams, which pushes other tiles off them and
+  // multiplies the overdraft. With its own overdraft as further slack, each load fits where it is.
+  const auto is_overdrawn = [&](const Reservation& each) {
+    return ledger.get_overdraft_units(each.links) > negligible_overdraft_units;
+  };
+  for (int pass = 0; pass < balancing_pass_count && std::ranges::any_of(reservations, is_overdrawn);
+       ++pass) {
+    const auto slack_fraction =
+        static_cast<float>(first_balancing_slack_fraction *
+                           std::pow(last_balancing_slack_fraction / first_balancing_slack_fraction,
+                                    pass / (balancing_pass_count - 1.0)));
+    work += account_work * reservations.size();
+    for (const Reservation& each : reservations) {
+      if (!ledger.is_reserved_above(each.links, balanced_fraction)) continue;
+      repeat_placement(each,
+                       ledger.get_overdraft_units(each.links) + units_per_beam * slack_fraction);
+    }
   }
   return work;
 }
@@ -111,7 +143,11 @@ void Packing::place_loads() {
   reservations.reserve(placements_.size());
   for (const auto& [account, links] : placements_)
     reservations.push_back({links, &account->quota.efficiency, get_load(*account, load_)});
-  work_ += reserve_loads(reservations, ledger_);
+  const int pass_count = load_ == PackedLoad::required_minimums ? trial_balancing_pass_count
+                         : ledger_.get_constraint() == Constraint::minimums
+                             ? quota_balancing_pass_count
+                             : 0;
+  work_ += reserve_loads(reservations, ledger_, pass_count);
 }
 
 void Packing::store_ledgers(Sample& sample) {
@@ -127,7 +163,7 @@ void Packing::store_ledgers(Sample& sample) {
          &restriction->efficiency, quota.reserved});
   }
   sample.restricted_ledger = BeamLedger(Constraint::minimums);
-  work_ += reserve_loads(reservations, sample.restricted_ledger);
+  work_ += reserve_loads(reservations, sample.restricted_ledger, /*balancing_pass_count=*/0);
 }
 
 std::vector<std::pair<const TileAccount*, double>> Packing::list_excess_shares() const {

@@ -3,12 +3,10 @@
 namespace skylease::forecast {
 namespace {
 
-/// Admission and this search sample other instants and pack beams in another order, so an area that
-/// is exactly full can appear overdrawn: the more tiles it has, the more. Its margin to the optimum
-/// grows likewise. See journal/forecast-horizon.md.
-constexpr double min_tolerance = 0.03;
-constexpr double tolerance_per_tile = 0.002;
-constexpr double max_tolerance = 0.16;
+/// Admission and this search sample other instants, so an area that is exactly full can appear
+/// overdrawn by this much per contended tile, up to the maximum. See journal/forecast-horizon.md.
+constexpr double tolerance_per_tile = 0.01;
+constexpr double max_tolerance = 0.03;
 constexpr std::size_t scan_work_per_step = 10'000;
 
 /// Returns the next epoch in which a cell that reaches `centre` retires, or else `epoch`.
@@ -133,9 +131,10 @@ std::size_t ShortfallSearch::check_regular_sample(const RegularSample& sample, E
 }
 
 double ShortfallSearch::get_tolerance(std::size_t competing_tile_count) const {
-  return tolerates_error_
-             ? std::min(max_tolerance, min_tolerance + tolerance_per_tile * competing_tile_count)
-             : 0;
+  if (!tolerates_error_) return 0;
+  // A dense sky has no scans, and its derating is an estimate.
+  if (has_dense_sky_) return max_tolerance;
+  return std::clamp(tolerance_per_tile * competing_tile_count, tolerance_per_tile, max_tolerance);
 }
 
 void ShortfallSearch::record_excess(const TileAccount& account, double excess_share, Epoch epoch) {

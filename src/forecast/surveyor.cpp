@@ -18,6 +18,9 @@ constexpr std::size_t dense_satellite_count = 32;
 /// That factor errs by a few percent, which the forecast of a wide area leaves free. It does not
 /// apply to a tile whose own minimums take this fraction of its capacity.
 constexpr double concentrated_load_fraction = 0.1;
+/// The tiles that share a tile's beams at any sample can do so at an instant that only a scan
+/// finds. It is therefore also contended once they take this fraction of its tightest capacity.
+constexpr double contended_peak_fraction = 0.6;
 /// A search costs about as much as this many links per satellite of the network.
 constexpr std::size_t search_work_factor = 6;
 
@@ -121,6 +124,19 @@ std::pair<double, const Survey::Instant*> find_fullest_instant(const Survey& sur
     if (capacity < least.first) least = {capacity, &instant};
   }
   return least;
+}
+
+void read_ledgers(Survey& survey) {
+  const Efficiency& efficiency = survey.account->quota.efficiency;
+  survey.free_capacity = infinity;
+  auto empty_capacity = survey.empty_capacities.begin();
+  for (const auto& [sample, links] : survey.instants) {
+    if (links.empty()) continue;
+    const double capacity = sample->ledger.get_free_capacity(links, efficiency);
+    survey.free_capacity = std::min(survey.free_capacity, capacity);
+    if (empty_capacity != survey.empty_capacities.end())
+      survey.peak_used_capacity = std::max(survey.peak_used_capacity, *empty_capacity++ - capacity);
+  }
 }
 
 void survey_floors(Survey& survey) {
@@ -232,7 +248,7 @@ std::vector<Survey> TileSurveyor::survey_tiles(std::span<TileAccount* const> acc
           survey_minimums(survey, epoch, needs_own_search || survey.account->has_heavy_bookings);
           survey_restrictions(survey);
         }
-        survey.free_capacity = find_free_capacity(survey);
+        read_ledgers(survey);
       });
   return surveys;
 }
@@ -291,11 +307,13 @@ void TileSurveyor::survey_minimums(Survey& survey, Epoch epoch, bool needs_own_s
   const Efficiency efficiency = get_minimum_efficiency(account.demand);
   double sampled = infinity;
   double intact = infinity;
+  survey.empty_capacities.reserve(survey.instants.size());
   for (const auto& [sample, links] : survey.instants) {
     if (!sample->is_local) merge_into_outlook(links, outlook);
     if (links.empty()) continue;
     intact = std::min(intact, get_empty_capacity(links, efficiency, Constraint::floors));
     const double capacity = get_empty_capacity(links, efficiency, Constraint::minimums);
+    survey.empty_capacities.push_back(capacity);
     if (capacity >= sampled) continue;
     sampled = capacity;
     outlook.tightest = {sample->epoch, links.size()};
@@ -378,8 +396,10 @@ void TileSurveyor::update_limit(const Survey& survey, double free_capacity, Epoc
   const double surviving = outlook.surviving_capacity;
   const double required = account.get_required();
   const double used_capacity = sampled < infinity ? sampled - free_capacity : quota.reserved;
-  outlook.is_contended =
-      used_capacity + std::max(0.0, required - quota.reserved) > contended_fraction * surviving;
+  const double added_load = std::max(0.0, required - quota.reserved);
+  outlook.is_contended = used_capacity + added_load > contended_fraction * surviving ||
+                         (!is_derating_ && survey.peak_used_capacity + added_load >
+                                               contended_peak_fraction * surviving);
   outlook.is_contended |= update_restriction_limits(survey);
   // Only a scan can rank instants by capacity, and so tell which ones to ignore.
   const bool trusts_samples = window_.get_horizon().ignored_time_share > 0 && !is_derating_ &&

@@ -23,13 +23,16 @@ struct Survey {
   TileAccount* account = nullptr;
   LinkLists regular_links;
   std::vector<std::pair<LocalArea*, LinkLists*>> areas;
-  std::vector<Instant> instants;  ///< The regular samples come first.
+  std::vector<Instant> instants;         ///< The regular samples come first.
+  std::vector<double> empty_capacities;  ///< Of minimums, at the instants that have links.
   /// The least capacity on empty beams at these instants; infinite if none is covered.
   double sampled_capacity = 0;
   TileLinks tightest_links;  ///< At `Outlook::tightest`.
   /// The results of searches that the outlook includes.
   boost::container::small_vector<const TightInstants*, 2> searched_instants;
   double free_capacity = 0;  ///< In the ledgers, at the time of the survey.
+  /// The most capacity that the ledgers have taken from the tile at any instant, at that time.
+  double peak_used_capacity = 0;
   /// The tile's further requests that the caller has.
   std::size_t waiting_count = 0;
   /// A derated efficiency holds only up to this load, from which a survey searches more exactly.

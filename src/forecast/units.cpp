@@ -163,11 +163,13 @@ UserCost UnitCosts::get_user_cost(const AdmissionLoad& load) {
       table.cell_units.empty() ? table.satellite_units : table.cell_units;
   const double first_usable_bin =
       table.first_usable_index - std::floor((max_offset_db - satellite_loss_db) * bins_per_db);
+  const bool uses_all_links =
+      !has_minimum || first_usable_bin <= get_snr_bin(get_lowest_shifted_snr_db(bin_offset_db_));
   return {std::span(table.satellite_units).subspan(offset).first<snr_bin_count>(),
           cell_units[cell_index],
           table.backhaul_kbps,
           table.feeder_kbps,
-          {static_cast<SnrBin>(has_minimum ? clamp_index(first_usable_bin, snr_bin_count) : 0),
+          {static_cast<SnrBin>(uses_all_links ? 0 : clamp_index(first_usable_bin, snr_bin_count)),
            table.feeder_kbps > table.backhaul_kbps}};
 }
 

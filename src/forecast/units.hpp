@@ -15,10 +15,13 @@ namespace skylease::forecast {
 /// Bin k holds planned SNRs from `get_bin_snr_db(k) + get_bin_offset_db(network)` up to the next
 /// bin.
 using SnrBin = std::uint8_t;
-inline constexpr int lowest_bin_snr_db = -5;
+/// The bins span the links of the strongest payload and of the weakest.
+inline constexpr int lowest_bin_snr_db = -23;
+/// No terminal can use a link whose planned SNR is lower.
+inline constexpr int lowest_link_snr_db = -5;
 /// A user's loss is rounded up to a whole number of bins.
 inline constexpr int bins_per_db = 2;
-inline constexpr int snr_bin_count = 24 * bins_per_db;
+inline constexpr int snr_bin_count = (19 - lowest_bin_snr_db) * bins_per_db;
 
 constexpr SnrBin get_snr_bin(double snr_db) {
   return static_cast<SnrBin>(
@@ -30,6 +33,10 @@ constexpr double get_bin_snr_db(int bin) { return lowest_bin_snr_db + 1.0 * bin 
 /// Returns the shift by which the bins reach the highest planned SNR of `network`. No update
 /// changes it.
 int get_bin_offset_db(const Network& network);
+/// Returns the lowest SNR of a link after that shift.
+constexpr double get_lowest_shifted_snr_db(int bin_offset_db) {
+  return std::max(lowest_bin_snr_db, lowest_link_snr_db - bin_offset_db);
+}
 
 /// The size of a load is the number of units that it takes at this SNR, the footprint's median.
 inline constexpr double reference_snr_db = 13;

@@ -128,14 +128,14 @@ TEST(BookedShortfall, KnownIssueRetirementAlertsForABookingThatEndsBeforeIt) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_shortfalls(make_ring(2, 10h)), IsEmpty()), "is empty");
 }
 
-TEST(MonitoredShortfall, KnownIssueOmitsAnExcessOfTwoPercent) {
+TEST(MonitoredShortfall, ReportsAnExcessOfTwoPercent) {
   const Network network = make_ring(2);
   BookingSales sales(network, 24h, rate_bps / 10);
   const int capacity = sales.admit_residents(port, 10'000);
   for (int count = 0; count < capacity / 50; ++count)
     sales.get_forecast().add_load(sales.make_load(port));
   ASSERT_FALSE(sales.get_forecast().find_shortfalls(0).empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(sales.monitor_shortfalls().empty()), "monitor_shortfalls");
+  EXPECT_FALSE(sales.monitor_shortfalls().empty());
 }
 
 TEST(BookedShortfall, OmitsAnAreaThatAdmissionHasFilled) {

@@ -45,8 +45,8 @@ std::vector<TileId> select_tiles(const Overload& overload) {
 
 /// Sends requests to the tiles for 10 s, and returns the number admitted per tile.
 std::vector<double> admit_users(const Network& network, const std::vector<TileId>& tiles,
-                                const Overload& overload) {
-  CapacityForecast forecast(network, {}, ForecastHorizon{});
+                                const Overload& overload, const ForecastHorizon& horizon = {}) {
+  CapacityForecast forecast(network, {}, horizon);
   Random random(1);
   std::vector<double> user_counts(tiles.size());
   for (Epoch epoch = 0; epoch < 100; ++epoch) {
@@ -144,6 +144,43 @@ INSTANTIATE_TEST_SUITE_P(RandomAreas, AdmissionUnderOverload,
 INSTANTIATE_TEST_SUITE_P(SequentialAreas, AdmissionUnderOverload,
                          testing::ValuesIn(draw_overloads({613, 662}, /*is_sequential=*/true)),
                          testing::PrintToStringParamName());
+
+/// A new forecast of the minimums that filled a random area, and of `added_share` more.
+struct FilledArea {
+  FilledArea(int seed, const ForecastHorizon& horizon, double added_share = 0)
+      : overload(draw_overloads({seed}).front()), forecast(network, {}, horizon) {
+    const std::vector<TileId> tiles = select_tiles(overload);
+    const std::vector<double> user_counts = admit_users(network, tiles, overload, horizon);
+    for (std::size_t index = 0; index < tiles.size(); ++index) {
+      for (int count = 0; count < std::lround((1 + added_share) * user_counts[index]); ++count)
+        forecast.add_load({tiles[index], {overload.min_rate_bps}, user_loss_db});
+    }
+  }
+
+  std::vector<Shortfall> monitor_shortfalls() {
+    for (Epoch epoch = 100; !forecast.monitor_shortfalls(); ++epoch) forecast.advance_epoch(epoch);
+    return forecast.monitor_shortfalls().value();
+  }
+
+  Overload overload;
+  Network network = make_test_network({.shell = overload.shell, .cell_count = 0});
+  CapacityForecast forecast;
+};
+
+// Their tiles share few beams at the regular samples, and all beams at an instant of a later orbit.
+TEST(FilledAreaTest, ScanStartsBeforeTheTightestInstantIsOversold) {
+  for (const int seed : {2002, 2092})
+    EXPECT_TRUE(FilledArea(seed, {24h}).forecast.find_shortfalls(100).empty()) << seed;
+}
+
+TEST(FilledAreaTest, MonitorReportsAWideAreaOnlyIfItIsOverfull) {
+  constexpr int seed = 2024;  // It has 58 tiles.
+  EXPECT_TRUE(FilledArea(seed, {}).monitor_shortfalls().empty());
+  const std::vector<Shortfall> shortfalls = FilledArea(seed, {}, 0.08).monitor_shortfalls();
+  EXPECT_FALSE(shortfalls.empty());
+  for (const Shortfall& shortfall : shortfalls)
+    EXPECT_LT(shortfall.excess_count, 0.1 * shortfall.minimum_count);
+}
 
 TEST(MinimumBoundTest, FeedersAndAllGatewaysButOneLimitTheOptimum) {
   Network network = make_test_network({});

@@ -1,5 +1,8 @@
 """Payloads and terminal types on a running cluster, through the API and `apply`."""
 
+import json
+import subprocess
+
 import pytest
 import skylease
 from lasting_cluster import USER_COUNT, Cluster, write_scenario
@@ -11,6 +14,22 @@ terminal_types = [
   { name = "flat", receive_gain_db = -12, diameter_wavelengths = 20 },
   { name = "dish", receive_gain_db = 4, diameter_wavelengths = 64 },
 ]
+"""
+TWO_PAYLOADS = """
+shells = [
+  { name = "ring", satellites = 48, planes = 1, inclination_deg = 0, payload = "weak" },
+  { name = "one", satellites = 1, inclination_deg = 90, raan_offset_deg = 100, payload = "strong" },
+]
+gateways = [{ lat_deg = 0, lon_deg = 9 }, { lat_deg = 4, lon_deg = 22 }]
+run = { duration_s = 5 }
+radio = { frequency_plan = "orthogonal" }
+
+[[populations]]
+count = 20
+min_rate_kbps = 256
+min_rate_share = 0.5
+arrival_s = 0
+area = { lat_deg = 0, lon_deg = 10, radius_km = 1 }
 """
 
 
@@ -67,3 +86,14 @@ def test_terminals_keep_their_types_under_a_payload(program, run_skylease, tmp_p
         rows = export_table(run_skylease, cluster.directory, table)
         assert find_best_unit_rate_bps(rows, "dish") > 2 * find_best_unit_rate_bps(rows, "flat")
         assert find_best_unit_rate_bps(rows, "dish") <= 5.5547 * 50 * 94
+
+
+@pytest.mark.parametrize("weak_snr_db, strong_snr_db", [(10, 30), (7, 35)])
+def test_weak_payload_covers_beside_a_strong_one(program, tmp_path, weak_snr_db, strong_snr_db):
+    path = tmp_path / "scenario.toml"
+    path.write_text(f'payloads = [{{ name = "weak", zenith_snr_db = {weak_snr_db} }},'
+                    f' {{ name = "strong", zenith_snr_db = {strong_snr_db} }}]' + TWO_PAYLOADS)
+    report = json.loads(subprocess.check_output(
+        [program, "simulate", path, "--output", tmp_path / "out", "--json"]))
+    assert report["admissions"]["admitted"] == 20
+    assert 0 < report["admissions"]["admitted_minimums"] < 20

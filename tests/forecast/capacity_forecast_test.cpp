@@ -64,6 +64,28 @@ struct Fixture {
   Epoch epoch = -15;
 };
 
+/// Returns how many minimums a town gets beside a neighbour that got 200 of them
+/// `idle_epochs` earlier, and after a repetition 5 s later.
+std::pair<int, int> admit_beside_idle_neighbour(Epoch idle_epochs, bool requests_neighbour) {
+  Fixture fixture(
+      {.shell = {.satellite_count = 48, .inclination_deg = 0}, .towns = {city}, .cell_count = 0});
+  const AdmissionLoad neighbour = make_load({1'000'000}, {city.lat_deg, city.lon_deg + 0.5});
+  for (int count = 0; count < 200; ++count) {
+    EXPECT_TRUE(!requests_neighbour || fixture.evaluate_request(neighbour).admitted);
+    fixture.add_load(neighbour);
+  }
+  fixture.advance_epochs(idle_epochs);
+  const int first_count = fixture.admit_until_refused(make_load(neighbour.terms));
+  fixture.advance_epochs(50);
+  return {first_count, first_count + fixture.admit_until_refused(make_load(neighbour.terms))};
+}
+
+TEST(UnusedQuotaTest, ReturnsAfterItsLifetimeOrAfterARefusalNearby) {
+  const int capacity = admit_beside_idle_neighbour(20, /*requests_neighbour=*/false).second;
+  EXPECT_GE(admit_beside_idle_neighbour(400, /*requests_neighbour=*/true).first, capacity - 2);
+  EXPECT_GE(admit_beside_idle_neighbour(20, /*requests_neighbour=*/true).second, capacity - 2);
+}
+
 void admit_equatorial_city(FrequencyPlan plan, int user_count) {
   Fixture fixture;
   fixture.network.frequency_plan = plan;

@@ -39,21 +39,6 @@ min_rate_kbps = 2000
 arrival_s = [{arrival_s}, {arrival_s + 1}]
 area = {{ lat_deg = {lat_deg}, lon_deg = 10, radius_km = 0.01 }}
 """ for name, lat_deg, arrival_s in (("north", 60.08, 0), ("south", 59.92, 3)))
-WEAK_BESIDE_STRONG_PAYLOAD = """
-payloads = [{ name = "weak", zenith_snr_db = 10 }, { name = "strong", zenith_snr_db = 30 }]
-shells = [
-  { name = "ring", satellites = 48, planes = 1, inclination_deg = 0, payload = "weak" },
-  { name = "one", satellites = 1, inclination_deg = 90, raan_offset_deg = 100, payload = "strong" },
-]
-gateways = [{ lat_deg = 0, lon_deg = 9 }, { lat_deg = 4, lon_deg = 22 }]
-run = { duration_s = 5 }
-
-[[populations]]
-count = 1
-min_rate_kbps = 256
-arrival_s = 0
-area = { lat_deg = 0, lon_deg = 10, radius_km = 1 }
-"""
 # The town's bent pipes see two of the gateways. The cell reaches all, and fills them later.
 CELL_ON_SHARED_GATEWAYS = "".join(f"""
 [[gateways]]
@@ -125,13 +110,6 @@ def test_cell_failure_without_leader_soon_after_a_cell_restart(program, tmp_path
     lost_epochs = report["min_rate_user_epochs"]["lost"]
     # Each of the two cell failures may interrupt 180 minimums for 20 epochs.
     assert_promise(lost_epochs <= 2 * 180 * 20, report["min_rate_user_epochs"])
-
-
-@mark_known_issue("the forecast ignores links far below the strongest payload")
-def test_weak_payload_covers_beside_a_strong_one(program, tmp_path):
-    report = run_scenario(program, tmp_path, "simulate", WEAK_BESIDE_STRONG_PAYLOAD,
-                          "--output", tmp_path / "out")
-    assert_promise(report["admissions"]["admitted_minimums"] == 1, report["admissions"])
 
 
 @mark_known_issue("a cell's floors leave a gateway that bent pipes need only gradually")
