@@ -122,7 +122,7 @@ Copies, best-effort units and floors that it has just released can come to carry
 The terminal then *retains* them, also if it only suspects its floor's node: a claim for units that the link has in the last map is `held` at once. If its rank falls, it claims
 its floors again. A restarted host claims nothing until maps have shown its floors.
 
-It releases a working floor only if confirmed floors elsewhere are certain to carry the minimum in the next map: they are on uncontended beams, or [guaranteed](#contended-beams).
+It releases a working floor only if confirmed floors elsewhere are certain to carry the minimum in the next map: a map [shows them](bugs/floor-is-released-too-early.md) on uncontended beams, or they are [guaranteed](#contended-beams).
 During a change of the minimum, the lower rate counts as working. Floors that leave it unserved go as soon as their successor is granted. It evicts no link that the minimum depends on. A floor that was claimed on a
 suspicion stays for 1 s, or on a contended beam for 0.3 s after a failed node has returned. The host also releases the floors of terminals without a signal, as a real access node would on
 decoding nothing.

@@ -133,7 +133,7 @@ byte waited_map_count; /* A history variable, for the request of user 0. */
 
 /* Scratch variables, 0 between steps. */
 Datagram sent;
-byte u, v, i, position, unit_count, first_cut_user;
+byte u, v, i, position, unit_count, first_cut_user, oldest_user;
 byte kept_units[USERS];
 short free_units;
 bool has_notice[USERS], is_reassignable, is_contended, has_dropped_request, has_granted_request;
@@ -151,7 +151,7 @@ bool has_notice[USERS], is_reassignable, is_contended, has_dropped_request, has_
 inline clear_scratch() {
   for (u : 0 .. USERS - 1) { kept_units[u] = 0; has_notice[u] = false }
   u = 0; v = 0; i = 0; position = 0; unit_count = 0; first_cut_user = 0; free_units = 0;
-  is_reassignable = false; is_contended = false;
+  oldest_user = 0; is_reassignable = false; is_contended = false;
   has_dropped_request = false; has_granted_request = false;
   sent.sender = 0; sent.units = 0; sent.preempts = false
 }
@@ -343,7 +343,11 @@ inline announce_map() {
   for (i : 0 .. UNITS - 1) { is_reassignable = (is_reassignable && unit[i].announced_epochs == 0) }
   drop_cut_requests();
   for (u : 0 .. USERS - 1) { free_excess_units() }
+  u = oldest_user;
+  grant_request(false);
   FOR_EACH_BY_RANK(grant_request(false));
+  u = oldest_user;
+  grant_request(true);
   FOR_EACH_BY_RANK(grant_request(true));
   cut_held_floors();
   for (u : 0 .. USERS - 1) { place_floor(); check_promise() }
@@ -405,6 +409,8 @@ init {
        :: is_contended = true
        :: skip
        fi;
+       /* An older request precedes higher ranks. Any request can be the oldest. */
+       select (oldest_user : 0 .. USERS - 1);
        d_step { announce_map(); sort_units(); clear_scratch() }
      }
   od

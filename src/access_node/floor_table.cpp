@@ -116,8 +116,9 @@ bool FloorTable::request_floor(const Rank& rank, Floor floor,
     if (!entry.requested.is_empty()) write_entry(rank.user, {entry.rank, entry.held});
     return false;
   }
-  write_entry(rank.user, {rank, entry.held, floor, preemption_epoch,
-                          entry.is_guaranteed && missing_units <= 0});
+  write_entry(rank.user,
+              {rank, entry.held, floor, preemption_epoch, entry.is_guaranteed && missing_units <= 0,
+               missing_units <= 0 ? entry.waited_map_count : std::uint8_t{0}});
   return true;
 }
 
@@ -255,12 +256,18 @@ std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& pla
   shrink_if_sparse(entries_);
   std::vector<Entry> requests;
   requests.reserve(requesting_users_.size());
-  for (const UserId user : requesting_users_) requests.push_back(entries_.at(user));
-  // A link whose share already has the units goes first, so that no other request takes them.
+  for (const UserId user : requesting_users_) {
+    Entry& entry = entries_.at(user);
+    requests.push_back(entry);
+    entry.waited_map_count += entry.waited_map_count < UINT8_MAX;
+  }
+  // A link whose share already has the units goes first, so that no other request takes them. An
+  // older request likewise gets the units whose quarantine it has waited for.
   std::ranges::sort(requests, std::greater{}, [&](const Entry& entry) {
     const int unit_count = placement.get_unit_count(entry.rank.user, entry.requested.beam);
     return std::tuple(entry.is_guaranteed, !entry.preemption_epoch,
-                      unit_count >= entry.requested.unit_count, entry.rank);
+                      unit_count >= entry.requested.unit_count, entry.rank.kind,
+                      entry.rank.priority, entry.waited_map_count, entry.rank);
   });
 
   boost::container::small_vector<std::optional<FloorRoom>, default_beam_count> rooms(beams_.size());

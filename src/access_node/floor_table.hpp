@@ -31,7 +31,8 @@ class FloorTable {
     Floor requested;
     /// The first epoch in which `requested` may take the units of lower ranks.
     std::optional<Epoch> preemption_epoch;
-    bool is_guaranteed = false;  ///< No later request takes its room in the next map.
+    bool is_guaranteed = false;         ///< No later request takes its room in the next map.
+    std::uint8_t waited_map_count = 0;  ///< Of `requested`.
     /// Before a demotion. A plan's request replaces `rank` even if it fails.
     std::optional<Rank> claimed_rank;
   };

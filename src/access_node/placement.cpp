@@ -10,6 +10,10 @@
 namespace skylease::access_node {
 namespace {
 
+/// The end of a contention changes every grant of a beam, often on all beams of an area at once.
+/// A map with all of those changes would be late, and the grants that it renews last one epoch.
+constexpr int max_extended_links_per_map = 256;
+
 std::uint16_t limit_to_beam(int unit_count) { return std::min(unit_count, units_per_beam); }
 
 }  // namespace
@@ -75,8 +79,9 @@ std::vector<GrantChange> Placement::place_links(const PlanLevelGetter& get_plan_
       changes_.push_back({user, region, region});
     }
   }
-  has_contended_beam_ = std::ranges::any_of(
-      beams_, [](const auto& beam) { return beam && beam->limits.is_contended; });
+  has_contended_beam_ = std::ranges::any_of(beams_, [](const auto& beam) {
+    return beam && (beam->limits.is_contended || beam->has_contended_links);
+  });
   shrink_if_sparse(links_);
   return take_changes();
 }
@@ -160,9 +165,15 @@ void Placement::apply_limits(Link& link) const {
 
 void Placement::update_renewals(BeamIndex beam) {
   const RenewalLimits limits{epoch_ < beams_[beam]->contention_end, max_renewal_epochs_};
-  if (std::exchange(beams_[beam]->limits, limits) == limits) return;
+  const RenewalLimits previous_limits = std::exchange(beams_[beam]->limits, limits);
+  if (!std::exchange(beams_[beam]->has_contended_links, false) && previous_limits == limits) return;
+  int remaining_count = max_extended_links_per_map;
   for (auto& [user, link] : links_) {
     if (link.beam != beam || link.share_index == no_share) continue;
+    if (link.floor.contended && !limits.is_contended && remaining_count-- <= 0) {
+      beams_[beam]->has_contended_links = true;
+      continue;
+    }
     const Link previous = link;
     apply_limits(link);
     if (link == previous) continue;

@@ -117,7 +117,8 @@ class Placement {
     Epoch contention_start = 0;
     Epoch waiting_end = 0;
     Epoch contention_end = 0;
-    RenewalLimits limits;  ///< What the renewals of the grants were chosen for.
+    RenewalLimits limits;              ///< What the renewals of the grants were chosen for.
+    bool has_contended_links = false;  ///< Although the contention has ended.
   };
 
   BeamAllocator& modify_beam(BeamIndex beam);

@@ -184,6 +184,9 @@ ClaimState ClaimSender::update_state(const Terminal& terminal) {
     if (clock_.get_time() >= pending.expiry && !pending.claim.floor.is_empty() &&
         !pending.is_granted && !pending.is_refused && nodes_.get_node(pending.node).is_announcing())
       loss_time_ = clock_.get_time();
+    if (clock_.get_time() >= pending.expiry && pending.claim.is_release() && link &&
+        link->grant.floor.kind == FloorKind::confirmed)
+      state.overdue_releases.push_back({pending.node, pending.request_time + max_claim_age});
     return clock_.get_time() >= pending.expiry || is_preempted ||
            (get_last_mapped_epoch(clock_.get_time()) > pending.outdated_epoch &&
             is_shown_by_map(pending.claim, link));
@@ -200,6 +203,10 @@ ClaimState ClaimSender::update_state(const Terminal& terminal) {
   erase_rows(state.guarantee_requests, [&](const GuaranteeRequest& request) {
     return get_last_mapped_epoch(clock_.get_time()) > get_last_mapped_epoch(request.request_time);
   });
+  erase_rows(state.overdue_releases,
+             [&](const OverdueRelease& release) { return clock_.get_time() >= release.expiry; });
+  for (const OverdueRelease& release : state.overdue_releases)
+    reviews_.schedule_review(terminal.user, release.expiry);
   if (!state.guarantee_requests.empty())
     reviews_.schedule_review(terminal.user, get_end_of_maps(clock_.get_time()));
   for (const PendingClaim& pending : state.claims) {
@@ -211,7 +218,7 @@ ClaimState ClaimSender::update_state(const Terminal& terminal) {
   if (clock_.get_time() >= state.standby_expiry) state.standby_node.reset();
   if (state.standby_node) reviews_.schedule_routine_review(terminal.user, state.standby_expiry);
   if (!state.claims.empty() || !state.notices.empty() || !state.rank_claims.empty() ||
-      !state.guarantee_requests.empty() || state.standby_node)
+      !state.guarantee_requests.empty() || !state.overdue_releases.empty() || state.standby_node)
     return state;
   states_.erase(stored);
   shrink_if_sparse(states_);
@@ -284,7 +291,11 @@ void ClaimSender::apply_result(AccessNodeId node, const wire::ClaimReply& reply,
     }
     pending.guaranteed_epoch = is_in_next_map ? std::optional(reply.epoch()) : std::nullopt;
     pending.is_granted = is_granted;
-    if (pending.is_granted) erase_notice();
+    if (pending.is_granted) {
+      erase_notice();
+      erase_rows(stored->second.overdue_releases,
+                 [&](const OverdueRelease& release) { return release.node == node; });
+    }
     if (is_in_next_map && pending.previous_floor.beam != pending.claim.floor.beam)
       pending.previous_floor = {};
     // An unauthorized claim stays pending, so that it is not repeated at once.

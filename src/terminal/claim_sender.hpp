@@ -53,6 +53,12 @@ struct GuaranteeRequest {
   std::optional<Epoch> guaranteed_epoch;
 };
 
+/// A release that has timed out while maps still show its floor. It is lost, or waits at `node`.
+struct OverdueRelease {
+  AccessNodeId node{};
+  Time expiry{};  ///< From then on, `node` would discard it.
+};
+
 /// What a terminal knows about its links beyond the maps.
 // NOLINTNEXTLINE(bugprone-exception-escape): moving a small_vector does not allocate.
 struct ClaimState {
@@ -60,6 +66,7 @@ struct ClaimState {
   std::vector<PreemptionNotice> notices;
   std::vector<RankClaim> rank_claims;
   std::vector<GuaranteeRequest> guarantee_requests;  ///< Since the last maps.
+  std::vector<OverdueRelease> overdue_releases;      ///< Until a later claim is granted.
   /// Of the latest notice, also if the terminal has since released that floor.
   Epoch preemption_epoch = initial_epoch;
   /// The standby on this node was claimed for turns, and is kept until `standby_expiry`.

@@ -55,10 +55,11 @@ bool FloorClaimer::retain_units(const Terminal& terminal, const FloorSet& floors
       continue;
     const NodeState& node = nodes_.get_node(link.node);
     // On a suspicion, a search claims the best-effort units of an uncontended beam.
-    const bool is_eligible = trusts_suspected_nodes
-                                 ? !node.has_failed(epoch)
-                                 : node.is_healthy() && (link.grant.floor.contended ||
-                                                         link.grant.floor.kind == FloorKind::copy);
+    const bool is_eligible =
+        trusts_suspected_nodes
+            ? !node.has_failed(epoch)
+            : node.is_healthy() &&
+                  (link.grant.floor.contended || link.grant.origin == GrantOrigin::protection);
     if (link.held && !floor.is_empty() && parts.size() < parts.capacity() && is_eligible &&
         count_working_epochs(radio_, terminal.user, link.node, floor, epoch) > 0) {
       parts.push_back({.node = link.node, .floor = floor, .bandwidth = link.grant.bandwidth});

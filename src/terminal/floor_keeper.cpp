@@ -13,6 +13,12 @@ namespace {
 /// A plan with the default fade margin is at most this far below the channel.
 constexpr int max_margin_cqi_steps = 2;
 
+/// True if a restart can have lost the acknowledgement of a higher minimum.
+bool may_have_lost_increase(const AdmissionState& admission) {
+  return admission.may_have_outdated_terms &&
+         admission.get_requested_terms().min_rate_bps > admission.terms.min_rate_bps;
+}
+
 }  // namespace
 
 std::optional<Floor> FloorKeeper::find_smaller_floor(const Terminal& terminal,
@@ -60,7 +66,9 @@ void FloorKeeper::update_ranks(Terminal& terminal) {
   for (const PendingClaim& pending : claims.claims) {
     if (pending.is_refused || !pending.claim.is_minimum() || is_current(pending.claim.entry_epoch))
       continue;
-    claims_.send_claim(terminal, pending.node, pending.claim);
+    // The node rejects a floor above the token's minimum, which can have fallen with the rank.
+    claimer_.claim_floor(terminal, pending.node, pending.claim.floor,
+                         pending.claim.preemption_delay_epochs, pending.claim.kind);
     claims_.add_rank_claim(terminal.user, pending.node);
   }
   for (Link& link : terminal.links) {
@@ -164,6 +172,15 @@ void FloorKeeper::release_disconnected_floors(const Terminal& terminal, const Fl
   }
 }
 
+// A node discards a release that arrives after a newer claim.
+void FloorKeeper::cancel_overdue_releases(const Terminal& terminal, const FloorSet& floors) {
+  for (const FloorView& view : floors) {
+    if (view.has_overdue_release && !view.is_pending && !view.has_notice && view.expected_bps > 0 &&
+        terminal.get_token())
+      claimer_.claim_floor(terminal, view.node, view.held_floor);
+  }
+}
+
 void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floors) {
   const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
   // A higher modulation of held units counts before its result, but its claim can be lost.
@@ -192,7 +209,8 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
   if (std::ranges::all_of(floors, &FloorView::is_contended)) {
     add_parts([](const FloorView& view) { return !view.is_durable && view.is_confirmed(); });
   }
-  if (rate_bps < min_rate_bps || std::ranges::any_of(floors, has_unconfirmed_rate)) return;
+  if (rate_bps < min_rate_bps) return cancel_overdue_releases(terminal, floors);
+  if (std::ranges::any_of(floors, has_unconfirmed_rate)) return;
   if (needs_floors) release_disconnected_floors(terminal, parts);
   trim_parts(parts, min_rate_bps);
   if (std::ranges::equal(floors, parts, {}, &FloorView::floor, &FloorPart::floor)) return;
@@ -216,6 +234,12 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
     }
     return time + (view.is_contended() ? max_drop_detection_time : suspicion_duration);
   };
+  // Best-effort units keep their short renewal until a map shows them as a floor. Only the maps of
+  // contended beams are early enough to rely on.
+  const bool awaits_map = std::ranges::any_of(parts, [&](const FloorPart& part) {
+    const FloorView& view = *floors.find_floor(part.node);
+    return view.link && !view.is_contended() && view.link->grant.floor.unit_count == 0;
+  });
   // A notice for the remaining floors could arrive too late to take the others back.
   std::optional<bool> has_guarantees;
   // A much earlier map can replace the grant of a waiting link before its slot is free.
@@ -227,7 +251,16 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
     if (!needs_floors || view.get_serving_bps() == 0) return true;
     if (view.working_bps > 0 && view.is_durable && std::ranges::any_of(floors, can_miss_switch))
       return false;
+    const bool can_stay = view.is_durable && !view.has_notice;
+    if (can_stay && awaits_map) return false;
     if (!has_guarantees) has_guarantees = claimer_.require_guarantees(terminal, floors, parts);
+    // If a fade starts in the first epoch of a new floor, that floor can be the only working one.
+    const Epoch epoch = get_last_mapped_epoch(clock_.get_time());
+    if (can_stay && view.link && view.link->start_epoch == epoch &&
+        epoch > clock_.get_current_epoch()) {
+      reviews_.schedule_review(terminal.user, get_epoch_start(epoch));
+      return false;
+    }
     return *has_guarantees;
   };
   for (const FloorView& view : floors) {
@@ -252,17 +285,21 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
 void FloorKeeper::review_floors(Terminal& terminal) {
   const bool has_minimum = terminal.is_admitted() && terminal.admission.terms.min_rate_bps > 0;
   if (!has_minimum) return searcher_.end_search(terminal.user);
-  if (terminal.admission.entry_epoch > 0 && terminal.get_token()) {
+  // Every claim and release would reduce the floors to the minimum of the saved token.
+  const bool keeps_floors =
+      may_have_lost_increase(terminal.admission) &&
+      claimer_.read_floors(terminal, claims_.update_state(terminal)).expects_service(true);
+  if (!keeps_floors && terminal.admission.entry_epoch > 0 && terminal.get_token()) {
     update_ranks(terminal);
     repeat_rank_claims(terminal);
   }
   const ClaimState claims = claims_.update_state(terminal);
   FloorSet floors = claimer_.read_floors(terminal, claims);
-  if ((terminal.get_token() &&
+  if ((!keeps_floors && terminal.get_token() &&
        (accept_plans(terminal, claims, floors) || consolidate_floors(terminal, claims, floors))) ||
       !floors.expects_service(false))
     floors = claimer_.update_floors(terminal);
-  release_surplus(terminal, floors);
+  if (!keeps_floors) release_surplus(terminal, floors);
   const auto is_preempted = [](const Link& link) { return link.grant.floor.preempted; };
   if (floors.is_served() && terminal.minimum_served) {
     if (!is_between_maps(clock_.get_time())) claimer_.set_suspended(terminal, false);

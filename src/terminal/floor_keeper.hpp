@@ -36,6 +36,7 @@ class FloorKeeper {
                                           Floor floor) const;
   bool is_acceptable(const Terminal& terminal, const FloorView& view, Floor proposal) const;
   void release_disconnected_floors(const Terminal& terminal, const FloorParts& parts);
+  void cancel_overdue_releases(const Terminal& terminal, const FloorSet& floors);
   void release_surplus(const Terminal& terminal, const FloorSet& floors);
 
   const HostClock& clock_;

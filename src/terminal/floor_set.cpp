@@ -32,6 +32,8 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
     view.is_durable = view.working_epochs == claim_lead_epochs;
     view.is_suspected = !node.is_healthy();
     view.is_pending = link.start_epoch > epoch + 1;
+    view.has_overdue_release =
+        std::ranges::count(claims.overdue_releases, link.node, &OverdueRelease::node) > 0;
     Floor next_floor = view.floor;
     for (const PreemptionNotice& notice : claims.notices) {
       if (notice.node != link.node || notice.kept_units >= held_floor.unit_count) continue;

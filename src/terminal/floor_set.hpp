@@ -34,6 +34,7 @@ struct FloorView {
   /// `held_floor` is confirmed and durable, and carries as much as the pending `floor`.
   bool has_equal_held_floor = false;
   bool has_notice = false;
+  bool has_overdue_release = false;
   bool is_durable = false;  ///< `floor` works for `claim_lead_epochs`, unless its node has failed.
   bool is_suspected = false;  ///< Its node may have failed.
 
@@ -43,9 +44,10 @@ struct FloorView {
   bool is_established() const { return is_durable && is_confirmed(); }
   bool is_contended() const { return link && link->grant.floor.contended; }
   bool is_confirmed() const {
-    return !is_suspected && (is_pending ? is_guaranteed || has_equal_held_floor
-                                        : is_renewed && expected_bps > 0 &&
-                                              link->grant.floor.kind == FloorKind::confirmed);
+    return !is_suspected && !has_overdue_release &&
+           (is_pending
+                ? is_guaranteed || has_equal_held_floor
+                : is_renewed && expected_bps > 0 && link->grant.floor.kind == FloorKind::confirmed);
   }
 };
 

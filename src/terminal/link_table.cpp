@@ -179,7 +179,7 @@ void LinkTable::try_adopt(Terminal& terminal, Link& link, bool has_new_units) {
       link.start_epoch = std::max(link.start_epoch, clock_.get_current_epoch() + 1);
     end_link(terminal, evicted, is_lost ? LinkEndReason::map_timeout : LinkEndReason::link_limit,
              link.start_epoch);
-    note_removal(terminal, evicted.node);
+    note_removal(terminal, evicted);
   }
   link.held = true;
   // A map that was sent early can have ended the slot's previous link after `start_epoch`.
@@ -251,6 +251,7 @@ void LinkTable::remove_link(Terminal& terminal, const MapHeader& map) {
   } else if (link->held) {
     drop_link(terminal, *link, LinkEndReason::no_signal);
   }
+  if (was_held) note_removal(terminal, *link);
   NodeState& node = nodes_.get_node(map.node);
   if (link->has_units()) node.users_with_units.erase(terminal.user);
   terminal.links.erase(link);
@@ -258,7 +259,6 @@ void LinkTable::remove_link(Terminal& terminal, const MapHeader& map) {
   node.users.erase(terminal.user);
   shrink_if_sparse(node.users);
   shrink_if_sparse(node.users_with_units);
-  if (was_held) note_removal(terminal, map.node);
   if (terminal.admission.terms.min_rate_bps > 0) register_waiting_links(terminal);
   reviews_.request_review(terminal.user, Priority::routine);
   reviews_.schedule_link_check(terminal, clock_.get_time());
@@ -296,13 +296,16 @@ void LinkTable::drop_excess_links(Terminal& terminal) {
     if (evicted.has_units() && clock_.get_current_epoch() + 1 < terminal.admission.link_limit_epoch)
       return;
     drop_link(terminal, evicted, LinkEndReason::link_limit);
-    note_removal(terminal, evicted.node);
+    note_removal(terminal, evicted);
   }
 }
 
-void LinkTable::note_removal(const Terminal& terminal, AccessNodeId node_id) {
-  NodeState& node = nodes_.get_node(node_id);
+void LinkTable::note_removal(const Terminal& terminal, const Link& link) {
+  NodeState& node = nodes_.get_node(link.node);
   expire_removals(node, clock_.get_time());
+  // A link that started during an interruption of its node has not dropped.
+  if (node.contact_time != initial_time && link.start > node.contact_time + max_drop_detection_time)
+    return;
   node.removals.emplace_back(terminal.last_link_end, terminal.user);
 }
 

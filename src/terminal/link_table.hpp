@@ -81,7 +81,7 @@ class LinkTable {
   void end_link(Terminal& terminal, Link& link, LinkEndReason reason, Epoch end_epoch);
   void drop_link(Terminal& terminal, Link& link, LinkEndReason reason);
   /// Call it after the end of a held link that can have dropped unnoticed.
-  void note_removal(const Terminal& terminal, AccessNodeId node);
+  void note_removal(const Terminal& terminal, const Link& link);
   LinkEndReason find_end_reason(const Terminal& terminal, const Link& link) const;
   void end_unusable_links(Terminal& terminal);
   LinkClass classify_link(const Terminal& terminal, const Link& link) const;

@@ -273,6 +273,11 @@ void ShareKeeper::review_shares(Terminal& terminal, const Assessment& assessment
   if ((phase == Phase::released || phase == Phase::refused) && !terminal.links.empty() &&
       try_revoke_leases(terminal, claims))
     return;
+  // The floor of a former minimum could still preempt others before a map shows it.
+  for (const PendingClaim& pending : claims.claims) {
+    if (!has_admitted_minimum(terminal) && !pending.is_refused && pending.claim.is_minimum())
+      claims_.send_claim(terminal, pending.node, {.kind = ClaimKind::release});
+  }
   const Link* kept_link = nullptr;
   bool keeps_claims = false;
   if (needs_units(terminal, assessment)) {

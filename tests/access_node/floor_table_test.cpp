@@ -92,6 +92,22 @@ TEST_F(FloorTableTest, ReinstatedFloorKeepsItsRankAfterARefusedPlan) {
   EXPECT_EQ(get_entry(1).rank, rank);
 }
 
+TEST_F(FloorTableTest, LaterRequestDoesNotTakeTheUnitsThatAnEarlierOneWaitedFor) {
+  max_renewal_epochs = 3;
+  for (const int user : {2, 3})
+    ASSERT_TRUE(table.request_floor(make_rank(user), make_floor(units_per_beam / 2), std::nullopt));
+  run_epoch();
+  for (const auto& [old_user, new_user] : {std::pair(2, 1), std::pair(3, 0)}) {
+    table.release_floor(to_id<UserId>(old_user));
+    ASSERT_TRUE(table.request_floor(make_rank(new_user), make_floor(4000), std::nullopt));
+    run_epoch();
+  }
+  run_epoch();
+  EXPECT_EQ(get_held_units(1), 4000);
+  run_epoch();
+  EXPECT_EQ(get_held_units(0), 4000);
+}
+
 TEST(RankTest, OrdersByKindThenPriorityThenEarlierAdmissionThenLowerUser) {
   using enum FloorKind;
   const std::vector<Rank> ascending{{copy, 9, 1, UserId{0}},      {offered, 9, 1, UserId{0}},

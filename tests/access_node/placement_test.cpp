@@ -292,6 +292,20 @@ TEST_F(PlacementTest, ContentionLeavesNoQuarantineAndEndsAfterTwoSeconds) {
   EXPECT_EQ(get_grant(2).renewal_epochs, 3);
 }
 
+TEST_F(PlacementTest, EndOfContentionChangesFewGrantsInEachMap) {
+  set_shares(0, 2000, make_share(5, 5));
+  run_epochs();
+  set_shares(0, 100, std::nullopt);
+  run_epochs();
+  for (Epoch index = 0; index < 2 * contention_epochs; ++index) {
+    ASSERT_LT(links.place_epoch(epoch++, max_renewal_epochs).size(), 300);
+    const std::vector<Grant> grants = links.get_placement().list_grants(0);
+    ASSERT_EQ(links.get_placement().has_contended_beam(),
+              std::ranges::count(grants, 1, &Grant::renewal_epochs) > 0);
+  }
+  EXPECT_FALSE(links.get_placement().has_contended_beam());
+}
+
 TEST(PlacementRenewalTest, FloorWaitsForOneRenewalOfLongBestEffortGrants) {
   PlacementHarness harness({.best_effort_grant_epochs = 3});
   harness.set_shares(1, 1000, make_share(0, 100));

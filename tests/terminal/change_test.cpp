@@ -80,5 +80,46 @@ TEST_F(Change, RowWithoutClassesHasTheDefaultClass) {
   EXPECT_EQ(decode_admission(row, network, get_host_users(network, 0)).terms, old_terms);
 }
 
+TEST_F(Change, RestartedTerminalKeepsTheFloorOfItsOpenIncrease) {
+  admit_user(old_terms);
+  group.request_admission(user, new_terms);
+  group.complete_restart();
+  send_map(0, 10, {{make_floor_grant(make_floor(new_terms.min_rate_bps))}});
+  renew_links({0}, 11, 14);
+  ASSERT_THAT(claims, testing::IsEmpty());
+  send_answer({.user = user, .sequence = get_admission().sequence, .terms = old_terms});
+  renew_links({0}, 15, 16);
+  EXPECT_EQ(claims.at(0).row.floor, make_floor(old_terms.min_rate_bps));
+}
+
+/// The terminal has a granted claim on node 0 that no map shows yet, and requests other terms.
+class ChangeDuringAClaim : public GroupFixture {
+ protected:
+  void change_terms(const ServiceTerms& terms) {
+    rooms[0] = make_room(units_per_beam);
+    admit_user({.min_rate_bps = 256'000});
+    send_map(0, 1, {{make_standby()}});
+    run_until(get_epoch_start(1));
+    ASSERT_THAT(std::exchange(claims, {}), testing::ElementsAre(IsClaim(0, ClaimKind::minimum)));
+    group.request_admission(user, terms);
+    Answer answer{.user = user, .sequence = 2, .terms = terms};
+    answer.token = {user, 2, terms.min_rate_bps, 1, 10'000, terms.priority};
+    send_answer(answer);
+    run_until(get_epoch_start(1) + first_map_offset);
+  }
+};
+
+TEST_F(ChangeDuringAClaim, EndOfTheMinimumReleasesTheClaim) {
+  change_terms({});
+  EXPECT_THAT(claims, testing::ElementsAre(IsClaim(0, ClaimKind::release)));
+}
+
+TEST_F(ChangeDuringAClaim, NewRankIsClaimedWithinTheNewToken) {
+  change_terms({.min_rate_bps = 64'000, .priority = 1});
+  ASSERT_FALSE(claims.empty());
+  for (const Transmission<Claim>& claim : claims)
+    EXPECT_EQ(claim.row.floor, make_floor(64'000, claim.row.floor.cqi, claim.row.floor.beam));
+}
+
 }  // namespace
 }  // namespace skylease::terminal

@@ -79,6 +79,79 @@ TEST_F(FloorRelease, FloorWithANoticeStaysUntilAnotherIsGuaranteed) {
   EXPECT_THAT(claims, Each(Not(AnyOf(IsClaim(0, release), IsClaim(1, release)))));
 }
 
+TEST_F(FloorRelease, ContendedFloorStaysUntilAMapShowsBestEffortUnitsAsAFloor) {
+  claim_outcome = ClaimOutcome::held;
+  send_map(1, 1, {{make_grant({0, floor.unit_count})}});
+  run_until(get_epoch_start(1) + first_map_offset);
+  ASSERT_THAT(std::exchange(claims, {}), testing::ElementsAre(IsClaim(1, minimum)));
+  send_map(0, 2);
+  send_map(1, 2, {{make_floor_grant(floor, GrantOrigin::restore)}});
+  run_until(get_epoch_start(2));
+  EXPECT_THAT(claims, testing::ElementsAre(IsClaim(0, release)));
+}
+
+using SecondFloor = GroupFixture;
+
+TEST_F(SecondFloor, StaysUntilTheChannelOfItsFirstEpochIsKnown) {
+  admit_user({.min_rate_bps = min_rate_bps});
+  send_map(0, 1, {{make_floor_grant(make_floor(min_rate_bps))}});
+  send_map(0, 2);
+  send_map(1, 2, {{make_contended_grant(make_floor(min_rate_bps, granted_cqi - 1))}});
+  run_until(get_epoch_start(2) - 1ms);
+  radio.cqis.fill(granted_cqi - 1);
+  run_until(get_epoch_start(2) + first_map_offset);
+  EXPECT_THAT(claims, Not(Contains(IsClaim(1, release))));
+}
+
+using LateNode = GroupFixture;
+
+TEST_F(LateNode, FloorWithAnOverdueReleaseReplacesNoOtherFloor) {
+  claim_outcome.reset();
+  admit_user({.min_rate_bps = min_rate_bps});
+  const Floor floor = make_floor(min_rate_bps);
+  send_map(0, 1, {{make_floor_grant(floor)}});
+  send_map(1, 1, {{make_floor_grant(floor, GrantOrigin::restore)}});
+  run_until(get_epoch_start(1));
+  ASSERT_THAT(std::exchange(claims, {}), testing::ElementsAre(IsClaim(1, release)));
+  // The leader moves the floor to node 1, where the release still waits.
+  send_map(0, 2, {{make_floor_grant(floor, GrantOrigin::restore)}});
+  send_map(1, 2, {{make_floor_grant(floor)}});
+  renew_links({0, 1}, 3, 5);
+  EXPECT_THAT(claims, Not(Contains(IsClaim(0, release))));
+}
+
+TEST_F(LateNode, OverdueReleaseOfANeededFloorIsCancelled) {
+  claim_outcome.reset();
+  admit_user({.min_rate_bps = min_rate_bps});
+  const Floor floor = make_floor(min_rate_bps);
+  send_map(0, 1, {{make_floor_grant(floor)}});
+  send_map(1, 1, {{make_floor_grant(floor, GrantOrigin::restore)}});
+  send_map(0, 2, {{make_floor_grant(floor, GrantOrigin::plan, FloorKind::offered)}});
+  send_map(1, 2);
+  ASSERT_THAT(claims, Contains(IsClaim(1, release)));
+  renew_links({0, 1}, 3, 3);
+  EXPECT_THAT(claims, Contains(IsClaim(1, minimum)));
+}
+
+using SuspectedNode = GroupFixture;
+
+TEST_F(SuspectedNode, SharedCopyIsRetainedWithoutASearch) {
+  // A search prefers beam 1, where the link has no units for the next map.
+  radio.beam_end_epoch = 6;
+  admit_user({.min_rate_bps = min_rate_bps});
+  const Floor floor = make_floor(min_rate_bps);
+  Grant copy = make_grant({0, floor.unit_count});
+  copy.origin = GrantOrigin::protection;
+  send_map(0, 1, {{make_floor_grant(make_floor(min_rate_bps, granted_cqi, 1))}});
+  send_map(1, 1, {{copy}});
+  send_map(0, 2, {.probe_missed = true});
+  send_map(1, 2);
+  run_until(get_epoch_start(2));
+  ASSERT_FALSE(claims.empty());
+  EXPECT_THAT(claims.front(), IsClaim(1, minimum));
+  EXPECT_EQ(claims.front().row.floor, floor);
+}
+
 using SplitMinimum = GroupFixture;
 
 TEST_F(SplitMinimum, NoPartShrinksForAModulationWhoseClaimCanBeLost) {

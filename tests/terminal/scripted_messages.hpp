@@ -33,6 +33,7 @@ struct MapContent {
   std::size_t first_range = 0;  ///< Of each grant's row.
   bool was_interrupted = false;
   std::vector<wire::GroupGrant> group_grants;
+  Duration interruption_age = max_drop_detection_time;  ///< If the map states an interruption.
 };
 
 /// The sending end of one session of grant maps.
@@ -56,7 +57,7 @@ struct MapSession {
     map.set_probe_missed(content.probe_missed);
     map.set_was_interrupted(content.was_interrupted);
     if (content.no_gateway || content.gateway_overdue || content.was_interrupted)
-      map.set_interruption_age_ms(max_drop_detection_time / 1ms);
+      map.set_interruption_age_ms(content.interruption_age / 1ms);
     map.set_gateway_overdue(content.gateway_overdue);
 
     first_epoch = first_epoch.value_or(epoch);

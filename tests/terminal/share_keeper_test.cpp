@@ -59,6 +59,18 @@ TEST_F(Shares, OverdueGatewayRecoversOnlyLinksThatWereRemovedAfterTheLastContact
   EXPECT_EQ(claims[0].row.user, user);
 }
 
+TEST_F(Shares, LinkThatStartedAndEndedDuringAnInterruptionStartsNoRecovery) {
+  admit_user();
+  send_map(1, 1, {{make_standby()}});
+  renew_links({1}, 2, 9);
+  // After a pause, node 0 offers a link of its old table before it notices that it has no gateway.
+  send_map(0, 10, {{make_standby()}});
+  send_map(1, 10);
+  send_map(0, 11, {.removed_users = {user}, .gateway_overdue = true, .interruption_age = 800ms});
+  renew_links({1}, 11, 12);
+  EXPECT_THAT(claims, testing::IsEmpty());
+}
+
 TEST_F(Shares, ForgetsTheLastRemovalsOfAnAccessNode) {
   admit_user();
   for (const int node_index : {0, 1}) send_map(node_index, 1, {{make_standby()}});
