@@ -1,6 +1,6 @@
 # A takeover restored an old rank, or lowered one
 
-**Found by** independent model testers (the first three cases), by reading (the fourth) and by the registry's search (the fifth, seed 62000046).
+**Found by** independent model testers (the first three cases), by reading (the next two) and by the registry's search (the last, seed 62000046).
 
 | Case | Cause |
 |---|---|
@@ -8,6 +8,7 @@
 | A ship whose booking had ended regained its rank on a replaced machine | Only a takeover, and no other start, counted the end of a booking |
 | A ship with a running booking elsewhere ranked last after each takeover | A takeover counted every running booking as just left |
 | A ship that got a position at the end of its voyage ranked from then after a takeover | The registry compared that position with the start of the itinerary |
+| A customer that had made a round trip regained its first rank on an instance that was down meanwhile | The instance kept its own entry epoch for a row with an unchanged position |
 | A ship kept the rank of a booking that ended in the epoch after a takeover | The instance resumed the row for the current epoch, and scheduled only changes after the next one |
 
 **Missing rule.** The rank follows from the row, with the same result on every start.
@@ -24,4 +25,4 @@ A replica of an earlier release carries the field along unchanged. The summary n
 
 **Cost.** About 20 bytes in each row that has had a booking or an itinerary, and 2 in each log entry. Each change of such a row searches its bookings; that time was not measured.
 
-**Tests.** `BookingTest.HostWithoutItsCacheKeeps*`, `PositionAtTheDestinationOfAnItineraryIsNoArrival`, `EntryEpochsTest` and the seed in `test_registry_seeds.py`. `UnchangedPositionOfABookedTerminalTakesNoRevision` guards the replay.
+**Tests.** `BookingTest.HostWithoutItsCacheKeeps*`, `PositionAtTheDestinationOfAnItineraryIsNoArrival`, `HostThatMissedARoundTripRanksFromTheReturn`, `EntryEpochsTest` and the seed in `test_registry_seeds.py`. `UnchangedPositionOfABookedTerminalTakesNoRevision` and `JourneySummaryChangesNoOtherFieldOfARow` guard the replay.

@@ -114,7 +114,9 @@ void ExternalTerminals::cache_row(Customer row) {
     if (row.has_itinerary() && previous->has_itinerary())
       *row.mutable_position() = previous->position();
     row.set_booked_epoch(previous->booked_epoch());
-    if (!has_moved(*previous, row) && previous->generation() == row.generation())
+    // A later entry at the same position ends a round trip that this instance has missed.
+    if (!has_moved(*previous, row) && previous->generation() == row.generation() &&
+        row.entry_epoch() <= previous->entry_epoch())
       copy_motion(*previous, row);
     row.set_entry_epoch(std::max(row.entry_epoch(), previous->entry_epoch()));
   }

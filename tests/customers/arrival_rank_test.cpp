@@ -69,6 +69,17 @@ TEST_F(ArrivalRankTest, RestartKeepsTheRanksOfEarlyArrivals) {
   }
 }
 
+TEST_F(ArrivalRankTest, HostThatMissedARoundTripRanksFromTheReturn) {
+  const Users users = admit_group(origin, 1);
+  const auto backup = back_up_nodes({customer_host});
+  move_users(users, destination);
+  const Epoch return_epoch = get_epoch(cluster.get_time());
+  move_users(users, origin);
+  restore_nodes(backup);
+  run_for(3s);
+  EXPECT_GE(list_rank_epochs(users, region).front(), return_epoch);
+}
+
 TEST_F(ArrivalRankTest, ChangeOfTermsKeepsTheRanksOfEarlyArrivals) {
   const Users users = overfill_destination();
   const std::vector<Epoch> epochs = list_rank_epochs(users, region);
