@@ -82,7 +82,7 @@ bool MapReceiver::handle_segment(AccessNodeId node, const wire::MapSegment& segm
   session.node = node;
   active_sessions_.try_emplace(node, &session);
   if (!select_session(session, segment)) {
-    request_new_session(node, segment);
+    request_new_session(node, segment.incarnation(), segment.session());
     return true;
   }
   const bool is_duplicate = segment.segment().sequence() <= session.stream.get_delivered_sequence();
@@ -528,8 +528,16 @@ void MapReceiver::send_acknowledgement(Session& session, bool map_overdue) {
   sender_.send_message(session.node, message, /*is_deferrable=*/!is_urgent);
 }
 
-void MapReceiver::request_new_session(AccessNodeId node, const wire::MapSegment& segment) {
-  wire::Message message = make_reply(segment.incarnation(), segment.session());
+void MapReceiver::request_new_sessions() {
+  for (const auto& [node, session] : active_sessions_) {
+    if (nodes_.get_node(node).has_session)
+      request_new_session(node, session->incarnation, session->first_epoch);
+  }
+}
+
+void MapReceiver::request_new_session(AccessNodeId node, std::uint64_t incarnation,
+                                      Epoch first_epoch) {
+  wire::Message message = make_reply(incarnation, first_epoch);
   message.mutable_map_segment()->set_restart_session(true);
   sender_.send_message(node, message);
 }

@@ -47,6 +47,8 @@ class MapReceiver {
   /// Returns when the maps after a restart have shown the links that the terminals still have.
   Time get_resynchronization_time() const;
   void note_restart(Epoch epoch) { restart_epoch_ = epoch; }
+  /// Asks each access node to send all grants again, in a new session.
+  void request_new_sessions();
   /// Treats no map as missing before `time`.
   void postpone_detection(Time time) { detection_start_ = std::max(detection_start_, time); }
   std::uint64_t get_late_map_count() const { return late_map_count_; }
@@ -118,7 +120,7 @@ class MapReceiver {
   void schedule_acknowledgement(Session& session, bool is_urgent);
   void send_due_acknowledgements();
   void send_acknowledgement(Session& session, bool map_overdue);
-  void request_new_session(AccessNodeId node, const wire::MapSegment& segment);
+  void request_new_session(AccessNodeId node, std::uint64_t incarnation, Epoch first_epoch);
   void check_deadlines(Session& session);
   void check_sessions();
 

@@ -134,6 +134,7 @@ class TerminalGroup : public Node {
 
   // These are for the relay of an outside host, which transmits in place of this group.
   void set_muted(bool is_muted) { sender_.set_muted(is_muted); }
+  void request_new_sessions() { maps_.request_new_sessions(); }
   void forward_message(AccessNodeId node, const wire::Message& message) {
     sender_.forward_message(node, message);
   }

@@ -44,9 +44,28 @@ const terminal::Terminal* OutsideFilter::find_active_terminal(UserId user) const
   return terminal.is_active() ? &terminal : nullptr;
 }
 
-bool OutsideFilter::has_uplink_demand(UserId user) const {
+/// A report has only the paired rate, from which the two directions cannot be restored.
+void OutsideFilter::state_demand(const terminal::Terminal& terminal, std::uint32_t paired_bps) {
+  const std::optional<wire::Customer> row = rows_.find_row(terminal.user);
+  if (!row || row->uplink_demand_bps() > 0) return;
+  // Every terminal reports at least its paired minimum, whatever it offers.
+  const std::uint32_t demand_bps = paired_bps > terminal.admission.terms.min_rate_bps
+                                       ? paired_bps
+                                       : std::min(paired_bps, row->demand_bps());
+  stated_demands_[terminal.user] = {demand_bps, row->demand_bps()};
+  terminals_.set_demand(terminal.user, demand_bps);
+}
+
+void OutsideFilter::restore_stated_demand(UserId user) {
+  const auto stated = stated_demands_.find(user);
+  if (stated == stated_demands_.end()) return;
   const std::optional<wire::Customer> row = rows_.find_row(user);
-  return row && row->uplink_demand_bps() > 0;
+  if (row && find_active_terminal(user) && row->uplink_demand_bps() == 0 &&
+      row->demand_bps() == stated->second.row_demand_bps) {
+    terminals_.set_demand(user, stated->second.demand_bps);
+  } else {
+    stated_demands_.erase(stated);
+  }
 }
 
 std::optional<wire::Message> OutsideFilter::filter_message(AccessNodeId node,
@@ -100,9 +119,7 @@ bool OutsideFilter::filter_uplink(const wire::Uplink& uplink, Time now, wire::Up
     for (const terminal::LostNode& lost : terminal->lost_nodes)
       report.lost_nodes.push_back(lost.node);
     append_row(*filtered_batch.mutable_reports(), report);
-    // A report has only the paired rate, from which the two directions cannot be restored.
-    if (report.demand_bps != terminal->demand_bps && !has_uplink_demand(report.user))
-      terminals_.set_demand(report.user, report.demand_bps);
+    if (report.demand_bps != terminal->demand_bps) state_demand(*terminal, report.demand_bps);
   }
   filtered.set_region(uplink.region());
   filtered.set_terminal_host(uplink.terminal_host());

@@ -42,6 +42,7 @@ void OutsideRelay::mark_changed(UserId user) {
   const std::uint64_t number = feed_.empty() ? 1 : feed_.rbegin()->first + 1;
   feed_.erase(std::exchange(change_numbers_[user], number));
   feed_[number] = user;
+  filter_.restore_stated_demand(user);
 }
 
 void OutsideRelay::handle_network_change() {
@@ -52,6 +53,8 @@ void OutsideRelay::handle_network_change() {
 void OutsideRelay::set_connected(bool is_connected) {
   if (std::exchange(is_connected_, is_connected) == is_connected) return;
   spdlog::info("the outside host {}", is_connected ? "runs the terminals" : "is disconnected");
+  // The copies have acknowledged maps that the program never got, and each map is a delta.
+  if (is_connected) environment_.terminals.request_new_sessions();
   environment_.terminals.set_muted(is_connected);
 }
 

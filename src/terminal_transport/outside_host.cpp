@@ -12,6 +12,11 @@ constexpr Duration poll_interval = epoch_duration;
 /// A flood of datagrams must not starve the timers.
 constexpr int max_datagrams_per_step = 1024;
 
+bool has_other_demand(const wire::Customer& row, const wire::Customer& previous) {
+  return row.demand_bps() != previous.demand_bps() ||
+         row.uplink_demand_bps() != previous.uplink_demand_bps();
+}
+
 }  // namespace
 
 OutsideHost::OutsideHost(const Enrolment& enrolment, Duration timeout)
@@ -25,7 +30,7 @@ OutsideHost::OutsideHost(const Enrolment& enrolment, Duration timeout)
                }),
       endpoint_(context_, outside_address) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
-  while (!network_ || !has_all_rows_) {
+  while (feed_rows_) {
     if (std::chrono::steady_clock::now() >= deadline) {
       throw std::runtime_error(fmt::format(
           "no relay of terminal host {} has answered within {} s; the cluster must run, reach the "
@@ -37,15 +42,20 @@ OutsideHost::OutsideHost(const Enrolment& enrolment, Duration timeout)
 }
 
 void OutsideHost::start_terminals(Radio& radio) {
+  radio_ = &radio;
+  create_terminals();
+  poll_.set_runs_terminals(true);
+  if (next_poll_time_ != infinite_time) start_poll();
+}
+
+void OutsideHost::create_terminals() {
   TerminalGroup& terminals =
-      terminals_.emplace(get_network(), radio, NodeOptions{address_}, context_);
+      terminals_.emplace(get_network(), *radio_, NodeOptions{address_}, context_);
   // The relay measures the requests.
   terminals.set_request_forwarder([](const ForwardedRequest&) {});
   // It has also acknowledged maps until now.
   terminals.complete_restart();
-  for (const auto& [user, row] : customers_) apply_row(row);
-  poll_.set_runs_terminals(true);
-  if (next_poll_time_ != infinite_time) start_poll();
+  for (const auto& [user, row] : customers_) apply_row(row, /*has_new_demand=*/true);
 }
 
 void OutsideHost::run_until(Time end) {
@@ -93,15 +103,53 @@ void OutsideHost::handle_page(const wire::OutsidePage& page) {
   add_network_chunk(page);
   // A row can name a region of the new network.
   if (!page.has_whole_network()) return;
+  if (page.feed_id() != poll_.feed_id()) feed_rows_.emplace();
   for (const std::string& bytes : page.rows()) {
     wire::Customer row;
     if (!row.ParseFromString(bytes)) continue;
-    customers_[to_id<UserId>(row.user())] = row;
-    if (terminals_) apply_row(row);
+    if (feed_rows_) {
+      (*feed_rows_)[to_id<UserId>(row.user())] = row;
+    } else {
+      store_row(row);
+    }
   }
   poll_.set_feed_id(page.feed_id());
   poll_.set_change_number(page.change_number());
-  has_all_rows_ = page.has_all_rows();
+  if (feed_rows_ && page.has_all_rows()) adopt_feed();
+}
+
+/// A terminal never returns to an earlier generation, so a relay that has gone back needs new ones.
+void OutsideHost::adopt_feed() {
+  std::map<UserId, wire::Customer> rows = std::exchange(feed_rows_, std::nullopt).value();
+  const auto is_undone = [&](const auto& entry) {
+    const auto row = rows.find(entry.first);
+    return row == rows.end() || row->second.revision() < entry.second.revision() ||
+           row->second.generation() < entry.second.generation() ||
+           row->second.release_generation() < entry.second.release_generation();
+  };
+  if (!earlier_network_ && std::ranges::none_of(customers_, is_undone)) {
+    for (const auto& [user, row] : rows) store_row(row);
+    return;
+  }
+  std::map<UserId, DuplexRate> demands;
+  for (const auto& [user, row] : customers_) {
+    if (terminals_ && terminals_->get_terminal(user).is_active() && rows.contains(user) &&
+        !has_other_demand(rows.at(user), row))
+      demands[user] = terminals_->get_demand(user);
+  }
+  terminals_.reset();
+  if (earlier_network_) *network_ = std::exchange(earlier_network_, std::nullopt).value();
+  customers_ = std::move(rows);
+  if (radio_) create_terminals();
+  for (const auto& [user, demand] : demands) {
+    if (get_terminals().get_terminal(user).is_active())
+      get_terminals().set_demand(user, demand.downlink_bps, demand.uplink_bps);
+  }
+}
+
+void OutsideHost::store_row(const wire::Customer& row) {
+  const wire::Customer previous = std::exchange(customers_[to_id<UserId>(row.user())], row);
+  if (terminals_) apply_row(row, has_other_demand(row, previous));
 }
 
 void OutsideHost::add_network_chunk(const wire::OutsidePage& page) {
@@ -112,19 +160,24 @@ void OutsideHost::add_network_chunk(const wire::OutsidePage& page) {
   poll_.set_network_byte_count(network_bytes_.size());
   if (!page.has_whole_network()) return;
   Network network = parse_network(std::exchange(network_bytes_, {}));
+  earlier_network_.reset();
   if (!network_) {
     network_ = std::move(network);
   } else if (network.revision >= network_->revision &&
+             network.get_access_node_count() >= network_->get_access_node_count() &&
              network.controllers.size() >= network_->controllers.size()) {
     adopt_network_update(std::move(network), *network_);
     if (terminals_) terminals_->handle_network_change();
+  } else {
+    earlier_network_ = std::move(network);
   }
 }
 
-void OutsideHost::apply_row(const wire::Customer& row) {
+void OutsideHost::apply_row(const wire::Customer& row, bool has_new_demand) {
   const auto user = to_id<UserId>(row.user());
   TerminalGroup& terminals = get_terminals();
   terminals.extend_users(user);
+  const bool was_active = terminals.get_terminal(user).is_active();
   terminals.manage_admission(user);
   terminals.assign_release(user, row.release_generation());
   if (row.has_decision()) {
@@ -132,6 +185,7 @@ void OutsideHost::apply_row(const wire::Customer& row) {
                               customer::decode_decision(user, row.decision()));
   }
   const bool is_active = terminals.get_terminal(user).is_active();
+  if (is_active && was_active && !has_new_demand) return terminals.request_review(user);
   terminals.set_demand(user, is_active ? row.demand_bps() : 0,
                        is_active ? row.uplink_demand_bps() : 0);
 }

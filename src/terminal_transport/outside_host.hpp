@@ -26,10 +26,13 @@ class OutsideHost {
 
   Time get_time() { return connection_.get_time(); }
   bool is_connected() const { return connection_.is_connected(); }
-  /// `run_until` updates these two. A deleted customer keeps its row.
+  /// `run_until` updates these two. A deleted customer keeps its row, unless the cluster is
+  /// restored.
   const Network& get_network() const { return network_.value(); }
   const std::map<UserId, wire::Customer>& get_customers() const { return customers_; }
-  /// Requires `start_terminals`. Call `set_demand` and `get_links`, but request no admission.
+  /// Requires `start_terminals`. Call `set_demand` and `get_links`, but request no admission. A
+  /// demand lasts until the API changes it or the admission ends. If the cluster is restored to an
+  /// earlier state, `run_until` replaces the group in place, without its observers.
   TerminalGroup& get_terminals() { return terminals_.value(); }
 
  private:
@@ -37,7 +40,10 @@ class OutsideHost {
   void start_poll();
   void handle_page(const wire::OutsidePage& page);
   void add_network_chunk(const wire::OutsidePage& page);
-  void apply_row(const wire::Customer& row);
+  void adopt_feed();
+  void create_terminals();
+  void store_row(const wire::Customer& row);
+  void apply_row(const wire::Customer& row, bool has_new_demand);
 
   NodeAddress address_;
   RelayConnection connection_;
@@ -46,7 +52,10 @@ class OutsideHost {
   wire::OutsidePoll poll_;
   Time next_poll_time_ = Time::min();  ///< `infinite_time` during a call.
   std::string network_bytes_;          ///< Of an incomplete download.
-  bool has_all_rows_ = false;
+  /// The rows of a new relay, until it has sent them all.
+  std::optional<std::map<UserId, wire::Customer>> feed_rows_ = std::map<UserId, wire::Customer>();
+  std::optional<Network> earlier_network_;  ///< Of that relay, if it precedes `network_`.
+  Radio* radio_ = nullptr;
   std::optional<Network> network_;
   std::map<UserId, wire::Customer> customers_;
   std::optional<TerminalGroup> terminals_;

@@ -30,6 +30,20 @@ TEST_F(WindowBoundaryTest, LinkLimitThatAppliesAfterTheEndIsNotJudged) {
   EXPECT_EQ(count_violations(), (Counts{{"link_limit", 2}}));
 }
 
+TEST_F(WindowBoundaryTest, LowerTermsBeforeTheWindowCanHaveAnUnrecordedRequest) {
+  admit_user(0, min_rate_bps);
+  add_grant(0, cell_a, {10, end_epoch});
+  add_event(0, 9s, admitted, 2, min_rate_bps / 2);
+  summary.start = 10s;
+  EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_EQ(count_exemptions(), (Counts{{"unrecorded_users", 1}}));
+  admissions.back().time = 10s;
+  EXPECT_EQ(count_violations(), (Counts{{"lost_admission", 1}}));
+  admissions.back().time = 9s;
+  admissions.back().sequence = 1;
+  EXPECT_EQ(count_violations(), (Counts{{"lost_admission", 1}}));
+}
+
 TEST_F(WindowBoundaryTest, GrantCanPrecedeARestatedRequest) {
   add_grant(0, cell_a, {95, 105});
   add_link(0, cell_a, 9s, 10'500ms, LinkEndReason::released);

@@ -9,6 +9,8 @@ import jsonschema
 import pytest
 import skylease
 import yaml
+from host_backups import create_backups, restore_backups
+from lasting_cluster import start_hosts
 from outside_program import MIN_RATE_BPS, enrol_ferry, find_free_address, start_program
 from process_cluster import TIMEOUT_S, wait_until
 from ring_cluster import read_samples, start_ring
@@ -159,3 +161,17 @@ def test_schedule_stream_has_every_epoch_and_the_units_of_a_link(program, tmp_pa
         client.inject_fault("kill", link.name, 0.2)
         with pytest.raises(skylease.ApiError, match="did not answer|is lost"):
             list(stream)
+
+
+def test_example_returns_to_the_state_of_a_backup(example, serving_hosts, tmp_path):
+    edge = serving_hosts["edge"]
+    path = tmp_path / "enrolment.json"
+    _, ferry = enrol_ferry(edge.connect_client(), path)
+    with start_program(example, path) as outside:
+        outside.wait_for_service()
+        create_backups(serving_hosts, serving_hosts)
+        ferry.release_admission()
+        wait_until(lambda: list(outside.read_epochs().values())[-1][0] == 0)
+        restore_backups(serving_hosts)
+        start_hosts(serving_hosts)
+        outside.wait_for_service()

@@ -340,6 +340,43 @@ TEST_F(OutsideRelayTest, MaximumRateLimitsTheStatedDemandAndTheCapOfAClaim) {
   EXPECT_EQ(relay_report({.user = user, .demand_bps = UINT32_MAX}).demand_bps, 128'000);
 }
 
+TEST_F(OutsideRelayTest, StatedDemandOutlastsARowThatKeepsItsDemand) {
+  relay_report({.user = user, .demand_bps = 2'000'000});
+  const auto apply_row = [this](std::uint32_t demand_bps) {
+    wire::Customer row = rows.find_row(user).value();
+    row.set_demand_bps(demand_bps);
+    rows.store_row(row);
+    group.set_demand(user, demand_bps);
+    relay->mark_changed(user);
+    return group.get_demand(user).downlink_bps;
+  };
+  EXPECT_EQ(apply_row(0), 2'000'000);
+  EXPECT_EQ(apply_row(100'000), 100'000);
+}
+
+TEST_F(OutsideRelayTest, ReportOfAnUplinkMinimumIsNoDownlinkDemand) {
+  ServiceTerms terms;
+  terms.set_rates({.min_uplink_bps = 100'000}, /*uplink_ratio=*/2);
+  group.assign_decision(RegionId{0}, {.user = user, .sequence = 3, .terms = terms, .token = token});
+  relay_report({.user = user, .demand_bps = 1'000'000});
+  relay_report({.user = user, .demand_bps = terms.min_rate_bps});
+  EXPECT_EQ(group.get_demand(user).downlink_bps, 0);
+}
+
+TEST_F(OutsideRelayTest, ProgramThatReturnsGetsNewMapSessions) {
+  relay_claims({{1, claim}});
+  run_epoch();
+  relay_context.now = context.now + 1s;
+  relay->handle_timer();
+  context.messages.clear();
+  send_poll();
+  EXPECT_TRUE(std::ranges::any_of(context.messages, [](const SentMessage& sent) {
+    wire::Message message;
+    return message.ParseFromString(sent.payload) && message.map_segment().restart_session() &&
+           sent.envelope.destination == to_address(AccessNodeId{1});
+  }));
+}
+
 TEST_F(OutsideRelayTest, BestEffortClaimsKeepTheLinkLimit) {
   const Claim share{
       .user = user, .kind = ClaimKind::share, .floor = {.cqi = claim.floor.cqi}, .cap_units = 100};

@@ -96,6 +96,15 @@ void check_decisions(const UserTimeline& user, ViolationLog& log) {
 void check_admission_kept(const UserTimeline& user, ViolationLog& log) {
   const AdmissionHistory& admission = user.admission;
   for (const AdmissionRecord& answer : admission.revoking_answers) {
+    // Before a window, only some instances have rows, so another one can have had the request.
+    if (answer.event == AdmissionEvent::admitted &&
+        answer.time < user.context.history.summary.start &&
+        std::ranges::none_of(user.records.admissions, [&](const AdmissionRecord& row) {
+          return row.sequence == answer.sequence && row.time < answer.time;
+        })) {
+      log.add_exemption(Exemption::unrecorded_users);
+      continue;
+    }
     const std::string outcome =
         answer.event == AdmissionEvent::refused
             ? fmt::format("refused for {}", history::get_name(answer.reason))
