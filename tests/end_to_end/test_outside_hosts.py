@@ -9,8 +9,7 @@ import jsonschema
 import pytest
 import skylease
 import yaml
-from host_backups import create_backups, restore_backups
-from lasting_cluster import start_hosts
+from host_backups import create_backups, restore_backups, start_in_order
 from outside_program import MIN_RATE_BPS, enrol_ferry, find_free_address, start_program
 from process_cluster import TIMEOUT_S, wait_until
 from ring_cluster import read_samples, start_ring
@@ -173,5 +172,5 @@ def test_example_returns_to_the_state_of_a_backup(example, serving_hosts, tmp_pa
         ferry.release_admission()
         wait_until(lambda: list(outside.read_epochs().values())[-1][0] == 0)
         restore_backups(serving_hosts)
-        start_hosts(serving_hosts)
+        start_in_order(serving_hosts, [])
         outside.wait_for_service()
