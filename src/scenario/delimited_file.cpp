@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "scenario/coordinates.hpp"
+#include "scenario/quantities.hpp"
 #include "scenario/row_readings.hpp"
 
 namespace skylease::input {
@@ -370,6 +371,9 @@ class SectionReader {
       follows_header_ = true;
       return;
     }
+    if (!row.is_comment() &&
+        (row.line < layout_.first_row.line || (follows_header_ && has_only_labels(row, layout_))))
+      check_labels(row);
     if (const char* reason = find_annotation_reason(row, is_last_row, layout_))
       return records_.skip_annotation(row.line, reason);
     if (row.has_open_quote)
@@ -385,6 +389,23 @@ class SectionReader {
   }
 
  private:
+  /// A row beside the header is skipped, so it must not change the meaning of a rate or radius.
+  void check_labels(const Row& row) const {
+    for (std::size_t column = 0; column < layout_.columns.size(); ++column) {
+      const std::optional<std::size_t> index = layout_.field_indexes[column];
+      if (!index || layout_.columns[column].unit == nullptr || row.fields.size() < 2) continue;
+      // A spreadsheet exports a merged cell as its first field. One in field 0 is a title.
+      std::size_t label_index = *index;
+      while (label_index > 1 && row.line < layout_.first_row.line &&
+             row.get_field(label_index).empty())
+        --label_index;
+      check_column_label(layout_.columns[column],
+                         std::string(layout_.has_header ? layout_.first_row.get_field(index) : ""),
+                         std::string(row.get_field(label_index)), label_index != *index,
+                         file_.format_location(row.line));
+    }
+  }
+
   /// Returns null unless the number of fields of `row` leaves the columns of its values in doubt.
   const char* find_field_count_reason(const Row& row) const {
     const std::size_t field_count = row.fields.size();

@@ -53,6 +53,11 @@ const Unit* find_stated_unit(std::string_view key, const std::string& heading) {
   return nullptr;
 }
 
+bool states_downlink(const std::string& heading) {
+  static const boost::regex downlink(R"( (downlink|download|downstream|down|forward|dl|rx) )");
+  return boost::regex_search(split_words(heading), downlink);
+}
+
 [[noreturn]] void reject_heading(const Column& column, const std::string& heading,
                                  std::string_view location, std::string_view problem) {
   std::vector<std::string_view> suffixes;
@@ -137,6 +142,27 @@ const Unit& find_column_unit(const Column& column, const std::string& heading,
         fmt::format("states {}, but `columns` selects it as {}", stated->symbol, selected->symbol));
   }
   return stated != nullptr ? *stated : *selected;
+}
+
+void check_column_label(const Column& column, const std::string& heading, const std::string& label,
+                        bool is_inherited, std::string_view location) {
+  if (is_inherited && (states_uplink(heading) || states_downlink(heading))) return;
+  const bool is_uplink = states_uplink(column.key);
+  const Unit* const unit = find_stated_unit(column.key, label);
+  const Unit* const used_unit = column.selected_unit != nullptr
+                                    ? column.selected_unit
+                                    : find_stated_unit(column.key, heading);
+  const bool has_other_direction = is_rate(column.key) &&
+                                   states_uplink(label) != states_downlink(label) &&
+                                   states_uplink(label) != is_uplink;
+  const bool has_other_unit = (unit != nullptr && used_unit != nullptr && unit != used_unit) ||
+                              (is_rate(column.key) && states_bytes(label));
+  if (!has_other_direction && (is_inherited || !has_other_unit)) return;
+  reject_input(location,
+               fmt::format("the label \"{}\" states another {} than the column \"{}\" has as {}; "
+                           "state it in one header row, or select the column with `columns`",
+                           abbreviate_text(label), has_other_direction ? "direction" : "unit",
+                           abbreviate_text(heading), column.key));
 }
 
 bool states_rate(const std::string& heading) {

@@ -35,6 +35,12 @@ std::vector<std::pair<std::string, const Unit*>> list_unit_keys(const Column& co
 const Unit& find_column_unit(const Column& column, const std::string& heading,
                              std::string_view location);
 
+/// Throws an `InputError` at `location` if `label`, which another row has for the rate or radius
+/// `column`, states another unit or direction than `heading`. A label that `is_inherited` from a
+/// field to its left only gives a direction to a heading without one.
+void check_column_label(const Column& column, const std::string& heading, const std::string& label,
+                        bool is_inherited, std::string_view location);
+
 /// Whether a word of `heading` names a rate or its unit.
 bool states_rate(const std::string& heading);
 /// Whether a word of `heading` names the uplink.

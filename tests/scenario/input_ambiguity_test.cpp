@@ -69,6 +69,25 @@ TEST_F(InputAmbiguityTest, RowWithTwoReadingsIsNamedAndNotUsed) {
   }
 }
 
+TEST_F(InputAmbiguityTest, SecondHeaderRowMustAgreeWithTheHeadings) {
+  for (const auto& [header, difference] : std::vector<std::array<const char*, 2>>{
+           {"Site,,,Uplink\nname,lat,lon,CIR (kbps)", "direction"},
+           {"Site,,Uplink,\nlat,lon,note,CIR (kbps)", "direction"},
+           {"name,lat,lon,min_uplink_kbps\n,,,Downlink", "direction"},
+           {"name,lat,lon,min_rate_kbps\n,deg,deg,Mbit/s", "unit"},
+           {"name,lat,lon,min_rate_kbps\nNome,,,Taxa\n,deg,deg,kB/s", "unit"}}) {
+    EXPECT_THAT(get_error(make_text(fmt::format("{}\n1,0,10,2", header))),
+                HasSubstr(fmt::format("states another {}", difference)));
+  }
+  for (const auto& [header, keys] : std::vector<std::array<const char*, 2>>{
+           {"Site,,,Uplink\nname,lat,lon,CIR (kbps)", "columns.min_uplink_kbps = 'CIR (kbps)'"},
+           {"Uplink survey,,,\nname,lat,lon,CIR (kbps)", ""},
+           {"Site,,,Downlink\nname,lat,lon,CIR (kbps)\n,deg,deg,kbit/s", ""}}) {
+    const std::string text = make_text(fmt::format("{}\nA,0,10,2", header), keys);
+    EXPECT_EQ(load_text(text).populations[0].listed_users.size(), 1) << header;
+  }
+}
+
 TEST_F(InputAmbiguityTest, RowWithOneReadingIsUsed) {
   for (const char* table :
        {"name,lat,lon,note\nA,41.1,-8.2\nB,42.1,-8.3,on the roof",
