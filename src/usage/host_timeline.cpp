@@ -28,8 +28,10 @@ Epoch find_downtime_start(const UsageRecord& downtime, const Records& records,
   // The instance's process can start before the restored registry has a leader.
   const Epoch report_epoch =
       std::max(downtime.end_epoch(), downtime.reported_epoch() + max_stop_time_error_epochs);
-  for (const UsageRecord& recovery : recoveries) {
-    if (recovery.start_epoch() < report_epoch) start = std::max(start, recovery.start_epoch());
+  for (const UsageRecord& record : downtime.has_restore_records() ? records : recoveries) {
+    if ((record.kind() == UsageRecord::RESTORE || record.kind() == UsageRecord::RECOVERY) &&
+        record.start_epoch() < report_epoch)
+      start = std::max(start, record.start_epoch());
   }
   return start;
 }

@@ -248,9 +248,10 @@ Records UsageStore::read_changes(UserId user, Epoch start_epoch, Epoch end_epoch
 Records UsageStore::read_host_records(TerminalHostId host) {
   Records records;
   append_records(
-      database_.start_query("SELECT body FROM records WHERE kind IN (?, ?, ?) AND subject = ?",
-                            std::int64_t{UsageRecord::TENURE}, std::int64_t{UsageRecord::DOWNTIME},
-                            std::int64_t{UsageRecord::UPTIME}, to_index(host)),
+      database_.start_query(
+          "SELECT body FROM records WHERE (kind IN (?, ?, ?) AND subject = ?) OR kind = ?",
+          std::int64_t{UsageRecord::TENURE}, std::int64_t{UsageRecord::DOWNTIME},
+          std::int64_t{UsageRecord::UPTIME}, to_index(host), std::int64_t{UsageRecord::RESTORE}),
       records);
   return records;
 }

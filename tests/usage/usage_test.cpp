@@ -303,6 +303,21 @@ TEST_F(UsageTest, ReplacedMachineWasDownSinceItsLastUptimeUnlessABackupWasRestor
   EXPECT_EQ(count_epochs(read_usage(*store, 1000)), (std::array<Epoch, 3>{200, 100, 700}));
 }
 
+TEST_F(UsageTest, RecoveryWithoutARestoreKeepsTheOutageOfAReplacedMachine) {
+  UsageRecord downtime = make_host_record(UsageRecord::DOWNTIME, {-900, 900}, 0);
+  downtime.set_has_restore_records(true);
+  UsageRecord recovery = make_host_record(UsageRecord::RECOVERY, {850, 850}, 85'000'000);
+  recovery.set_revision(1);
+  store->add_records(1, {make_change(0, 1, false, true), add_row(make_service({0, 100}), 1),
+                         make_host_record(UsageRecord::UPTIME, {0, 150}, 0), downtime, recovery,
+                         add_row(make_service({900, 1000}), 1)});
+  EXPECT_EQ(count_epochs(read_usage(*store, 1000)), (std::array<Epoch, 3>{200, 720, 80}));
+  UsageRecord restore = make_host_record(UsageRecord::RESTORE, {800, 800}, 0);
+  restore.set_subject(0);
+  store->add_records(1, {restore});
+  EXPECT_EQ(count_epochs(read_usage(*store, 1000)), (std::array<Epoch, 3>{200, 100, 700}));
+}
+
 TEST_F(UsageTest, TimeSinceABackupIsUnknownIfAReplacedHostStartsBeforeTheRestoredRegistry) {
   UsageRecord downtime = make_host_record(UsageRecord::DOWNTIME, {-900, 900}, 0);
   downtime.set_reported_epoch(950);

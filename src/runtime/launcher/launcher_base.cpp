@@ -125,7 +125,10 @@ void LauncherBase::open_control(const StateDirectory* state) {
   control_->publish_deployment(deployment_);
   // The cluster can have served for any time after the backup of a restored directory.
   std::optional<Time> stop_time;
-  if (state && !state->is_restored()) {
+  std::optional<Time> restore_time;
+  if (state && state->is_restored()) {
+    restore_time = clock_.get_time();
+  } else if (state) {
     stop_time =
         state->get_last_time() > 0us ? state->read_last_running_time(clock_.get_time()) : 0us;
   }
@@ -138,7 +141,7 @@ void LauncherBase::open_control(const StateDirectory* state) {
     }
     return peers;
   };
-  usage_ = std::make_unique<UsageService>(control_, directory_.get_root(), stop_time,
+  usage_ = std::make_unique<UsageService>(control_, directory_.get_root(), stop_time, restore_time,
                                           state && setup_.host ? list_peers : nullptr);
   if (start_handler_ && !should_abort()) start_handler_(control_);
 }

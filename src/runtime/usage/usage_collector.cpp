@@ -16,6 +16,15 @@ wire::UsageRecord make_downtime(NodeAddress instance, Time start, Epoch end_epoc
   record.set_start_epoch(start > Time::zero() ? get_epoch(start) : -end_epoch);
   record.set_end_epoch(end_epoch);
   record.set_reported_epoch(get_epoch(now));
+  record.set_has_restore_records(true);
+  return record;
+}
+
+wire::UsageRecord make_restore(Time time) {
+  wire::UsageRecord record;
+  record.set_kind(wire::UsageRecord::RESTORE);
+  record.set_start_epoch(get_epoch(time));
+  record.set_end_epoch(get_epoch(time));
   return record;
 }
 
@@ -42,6 +51,8 @@ std::vector<NodeAddress> UsageCollector::list_sources(bool is_final) const {
 
 std::vector<NodeAddress> UsageCollector::collect_records(bool is_final,
                                                          const RecordHandler& handle_records) {
+  if (restore_time_) handle_records({make_restore(*restore_time_)});
+  restore_time_.reset();
   Round round{list_sources(is_final)};
   for (const NodeAddress node : round.unfinished_nodes)
     hosts_.try_emplace(node, Host{.stop_time = stop_time_});

@@ -15,9 +15,11 @@ class UsageCollector {
   using RecordHandler = std::function<void(usage::Records&&)>;
 
   /// `stop_time` is when an earlier launcher last ran the nodes, or 0 for a new directory. Without
-  /// it, nothing shows that they were stopped.
-  UsageCollector(std::shared_ptr<ClusterControl> control, std::optional<Time> stop_time)
-      : control_(std::move(control)), stop_time_(stop_time) {}
+  /// it, nothing shows that they were stopped. `restore_time` is when this launcher started from a
+  /// backup, if it did.
+  UsageCollector(std::shared_ptr<ClusterControl> control, std::optional<Time> stop_time,
+                 std::optional<Time> restore_time)
+      : control_(std::move(control)), stop_time_(stop_time), restore_time_(restore_time) {}
 
   /// Passes the available records to `handle_records`. Returns the running hosts that did not
   /// answer. See `UsageQuery.is_final`.
@@ -44,6 +46,7 @@ class UsageCollector {
 
   std::shared_ptr<ClusterControl> control_;
   std::optional<Time> stop_time_;
+  std::optional<Time> restore_time_;  ///< Until it is recorded.
   std::map<NodeAddress, Host> hosts_;
 };
 

@@ -155,8 +155,9 @@ struct UsageService::State {
     return records;
   }
 
-  void run_collector(const std::filesystem::path& path, std::optional<Time> stop_time) {
-    UsageCollector collector(control, stop_time);
+  void run_collector(const std::filesystem::path& path, std::optional<Time> stop_time,
+                     std::optional<Time> restore_time) {
+    UsageCollector collector(control, stop_time, restore_time);
     Writer writer{StoreHandle(path)};
     const auto save = std::bind_front(&State::save_records, this, std::ref(writer));
     run_steps(Phase::collecting, [&] { collector.collect_records(/*is_final=*/false, save); });
@@ -244,7 +245,7 @@ struct UsageService::State {
 
 UsageService::UsageService(std::shared_ptr<ClusterControl> control,
                            const std::filesystem::path& directory, std::optional<Time> stop_time,
-                           std::function<UsagePeers()> list_peers)
+                           std::optional<Time> restore_time, std::function<UsagePeers()> list_peers)
     : state_(std::make_shared<State>()) {
   state_->control = std::move(control);
   state_->list_peers = std::move(list_peers);
@@ -261,7 +262,7 @@ UsageService::UsageService(std::shared_ptr<ClusterControl> control,
     }).detach();
   };
   start_thread([=](State& state) {
-    state.run_collector(path, stop_time);
+    state.run_collector(path, stop_time, restore_time);
     // Of two connections that close at once, neither checkpoints the store's log.
     state.advance_phase(State::Phase::replicating);
   });

@@ -10,9 +10,10 @@ namespace skylease::runtime {
 class UsageService {
  public:
   /// `list_peers` runs as a task of `control`, and is empty without replication. See
-  /// `UsageCollector` for `stop_time`.
+  /// `UsageCollector` for `stop_time` and `restore_time`.
   UsageService(std::shared_ptr<ClusterControl> control, const std::filesystem::path& directory,
-               std::optional<Time> stop_time, std::function<UsagePeers()> list_peers);
+               std::optional<Time> stop_time, std::optional<Time> restore_time,
+               std::function<UsagePeers()> list_peers);
   UsageService(const UsageService&) = delete;
   UsageService& operator=(const UsageService&) = delete;
   /// Requires that `control` is closed.
