@@ -156,6 +156,7 @@ Where one has a section "The resulting design", that section states today's rule
 - [outside-check](outside-check.md): The promises, compared with what clients send and get during faults and operations.
 - [promise-checks](promise-checks.md): Checks of the promises from outside.
 - [release-checks](release-checks.md): Stored data, upgrades, old bugs and the package.
+- [limits-of-operations](limits-of-operations.md): Open bugs of operations, and what a fix would need.
 - [reviews](reviews.md): Model reviews of changed tests and protocol.
 - [reviews-registry-and-wrong-answers](reviews-registry-and-wrong-answers.md): The same for the registry.
 - [reviews-one-cluster-and-backhaul](reviews-one-cluster-and-backhaul.md): The same for takeover and backhaul.

@@ -7,5 +7,5 @@ The waiter still waits for its 1 s. An immediate 503 would also hit the first ch
 the system call itself can hang. The files are therefore renamed, and renamed back if the launcher has cancelled meanwhile. The client then repeats its quorum check and its request.
 A rename within the directory reads nothing, unlike the archive of `recover` on a mount point, so it works with an unreadable log.
 
-Left: a cancelled attempt is still recorded as a kill with an empty disk, which can excuse missed deadlines if most replicas of the region have such a record.
+The record of a cancelled attempt has [its own entry](cancelled-replace-excuses-deadlines.md).
 The kept log needs its space until the new one has caught up.

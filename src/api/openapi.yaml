@@ -605,7 +605,7 @@ paths:
   /v1/timeline:
     get:
       operationId: getTimeline
-      summary: Availability and restores of each of the last 300 seconds
+      summary: Availability and restores of this machine's terminals in each of the last 300 seconds
       responses:
         "200":
           description: What the terminals of this machine observed

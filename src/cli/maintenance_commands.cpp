@@ -5,6 +5,7 @@
 #include "cli/operator_options.hpp"
 #include "operations/cluster_faults.hpp"
 #include "operations/host_procedures.hpp"
+#include "operations/interruption.hpp"
 #include "operations/maintenance.hpp"
 #include "operations/replicas.hpp"
 #include "runtime/launcher/progress_printer.hpp"
@@ -120,7 +121,11 @@ void add_maintenance_commands(CLI::App& app) {
       ClusterClient client = arguments->make_client();
       // A fault must be possible during another operation.
       if (run_command == run_fault) return run_fault(*arguments, client);
-      client.run_operation([&] { run_command(*arguments, client); });
+      const auto run_locked = [&] {
+        client.run_operation([&] { run_command(*arguments, client); });
+      };
+      // `recover` cannot undo its steps.
+      run_command == run_recover ? run_locked() : run_interruptibly(run_locked);
     });
   };
 

@@ -409,6 +409,13 @@ void FaultSchedule::add_record(const Fault& fault, NodeAddress node) {
   }
 }
 
+void FaultSchedule::retract_disk_erasure(NodeAddress node, Time start) {
+  const auto record = std::ranges::find_if(records_, [&](const FaultRecord& each) {
+    return each.node == node && each.empties_disk && each.start >= start;
+  });
+  if (record != records_.end()) record->empties_disk = false;
+}
+
 void FaultSchedule::add_command(FaultCommand command) {
   if (std::ranges::binary_search(deployment_.nodes, command.node)) {
     commands_.push_back(std::move(command));

@@ -55,6 +55,8 @@ class FaultSchedule {
   std::vector<std::string> list_actions(NodeAddress node) const;
 
   /// Returns the rows of the `faults` table so far.
+  /// Records that the first kill of `node` with an empty disk from `start` on has kept the disk.
+  void retract_disk_erasure(NodeAddress node, Time start);
   const std::vector<FaultRecord>& get_records() const { return records_; }
   /// Describes each fault that missed its target. One of these makes the run invalid.
   /// The first host reports all of them. Another host reports those that could have affected its

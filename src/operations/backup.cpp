@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <future>
 #include <nlohmann/json.hpp>
 
@@ -11,6 +12,7 @@
 #include "operations/backup_majorities.hpp"
 #include "operations/backup_sources.hpp"
 #include "runtime/directories/state_directory.hpp"
+#include "runtime/network/digest_builder.hpp"
 #include "runtime/network/sealed_key_ring.hpp"
 #include "scenario/utc_time.hpp"
 #include "usage/usage_store.hpp"
@@ -49,16 +51,31 @@ void create_empty_directory(const char* option, const fs::path& path) {
   runtime::sync_path(fs::canonical(path).parent_path());
 }
 
-void store_file(const fs::path& root, const fs::path& name, std::string_view contents,
-                BackupSummary& summary) {
-  const fs::path path = root / name;
+using FileReader = std::function<void(const ChunkHandler&)>;
+
+std::string compute_file_digest(const FileReader& read_file) {
+  runtime::DigestBuilder digest;
+  read_file([&](std::string_view chunk) { digest.add_bytes(chunk); });
+  return digest.finish_digest();
+}
+
+/// Returns the file's digest. Concurrent calls may share `summary`.
+std::string store_file(const fs::path& root, const fs::path& name, const FileReader& read_file,
+                       BackupSummary& summary) {
   for (fs::path directory = root; const fs::path& part : name.parent_path()) {
     directory /= part;
     if (fs::create_directory(directory)) runtime::sync_path(directory.parent_path());
   }
-  runtime::store_private_file(path, contents);
-  ++summary.file_count;
-  summary.byte_count += contents.size();
+  runtime::DigestBuilder digest;
+  runtime::stream_private_file(root / name, [&](const runtime::FileDescriptor& file) {
+    read_file([&](std::string_view chunk) {
+      runtime::write_all(file, chunk);
+      digest.add_bytes(chunk);
+      std::atomic_ref(summary.byte_count) += chunk.size();
+    });
+  });
+  ++std::atomic_ref(summary.file_count);
+  return digest.finish_digest();
 }
 
 Manifest read_verified_manifest(const fs::path& backup_directory) {
@@ -78,7 +95,7 @@ Manifest read_verified_manifest(const fs::path& backup_directory) {
     if (leaves_directory(name)) {
       throw InputError(fmt::format("{}: {} is outside of the backup", path.string(), name));
     }
-    if (runtime::compute_digest(history::read_file(backup_directory / name)) != digest) {
+    if (compute_file_digest(std::bind_front(read_chunks, backup_directory / name)) != digest) {
       throw InputError(fmt::format("{} is damaged: its digest differs from that in {}",
                                    (backup_directory / name).string(),
                                    runtime::backup_manifest_name));
@@ -126,10 +143,9 @@ Manifest store_snapshots(const std::vector<MachineSnapshot>& machines,
       const fs::path name = get_host_subdirectory(machine.host_name) / file_name;
       if (leaves_directory(name))
         throw std::runtime_error(fmt::format("{} is outside of the backup", name.string()));
-      const std::string contents = machine.read_file(file_name);
-      std::string digest = runtime::compute_digest(contents);
+      std::string digest = store_file(backup_directory, name,
+                                      std::bind_front(machine.read_file, file_name), summary);
       const std::lock_guard lock(mutex);
-      store_file(backup_directory, name, contents, summary);
       manifest.digests[name] = std::move(digest);
     }
   };
@@ -146,15 +162,18 @@ void seal_run_keys(std::vector<MachineSnapshot>& machines) {
   const std::string ring_name = ClusterDirectory("").get_previous_keys_path();
   std::vector<wire::PreviousKeys> rings(machines.size());
   for (std::size_t index = 0; index < machines.size(); ++index) {
-    if (std::ranges::count(machines[index].file_names, ring_name) > 0 &&
-        !rings[index].ParseFromString(machines[index].read_file(ring_name)))
+    if (std::ranges::count(machines[index].file_names, ring_name) == 0) continue;
+    std::string bytes;
+    machines[index].read_file(ring_name, [&](std::string_view chunk) { bytes += chunk; });
+    if (!rings[index].ParseFromString(bytes))
       throw std::runtime_error(fmt::format("{} is damaged", ring_name));
   }
   rings = runtime::seal_key_rings(std::move(rings));
   for (std::size_t index = 0; index < machines.size(); ++index) {
     machines[index].read_file = [ring_name, ring = rings[index].SerializeAsString(),
-                                 read_file = machines[index].read_file](const std::string& name) {
-      return name == ring_name ? ring : read_file(name);
+                                 read_file = machines[index].read_file](
+                                    const std::string& name, const ChunkHandler& handle_chunk) {
+      name == ring_name ? handle_chunk(ring) : read_file(name, handle_chunk);
     };
   }
 }
@@ -266,10 +285,13 @@ BackupSummary restore_backup(const fs::path& backup_directory, const fs::path& s
     if (name == state_name || leaves_directory(name) || *name.begin() == "hosts" ||
         (has_empty_disks && belongs_to_host))
       continue;
-    store_file(state_directory, name, history::read_file(backup_directory / stored_name), summary);
+    store_file(state_directory, name, std::bind_front(read_chunks, backup_directory / stored_name),
+               summary);
   }
   // `up` resumes no directory without this file.
-  store_file(state_directory, state_name, state.SerializeAsString(), summary);
+  store_file(
+      state_directory, state_name,
+      [&](const ChunkHandler& handle_chunk) { handle_chunk(state.SerializeAsString()); }, summary);
   return summary;
 }
 

@@ -1,9 +1,11 @@
 #include "operations/backup_sources.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <future>
 
+#include "core/errors.hpp"
 #include "operations/cluster_client.hpp"
 #include "runtime/directories/state_snapshot.hpp"
 #include "runtime/service/snapshot_server.hpp"
@@ -14,38 +16,57 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
+void read_frozen_chunks(const runtime::FrozenFile& file, const ChunkHandler& handle_chunk) {
+  constexpr std::size_t chunk_bytes = 1 << 20;
+  for (std::size_t offset = 0; offset < file.size; offset += chunk_bytes)
+    handle_chunk(file.read_bytes(offset, chunk_bytes));
+}
+
 MachineSnapshot make_remote_snapshot(const fs::path& state_directory, const std::string& host_name,
                                      const Json& answer, Duration timeout) {
   MachineSnapshot snapshot{.host_name = host_name,
                            .unreadable_replicas = answer.at("unreadable_replicas")};
   for (const auto& entry : answer.at("sizes").items()) snapshot.file_names.push_back(entry.key());
-  snapshot.read_file = [=](const std::string& name) {
+  snapshot.read_file = [=](const std::string& name, const ChunkHandler& handle_chunk) {
     Json request = {{"command", "read_snapshot"}, {"id", answer.at("id")}, {"name", name}};
-    std::string contents;
-    try {
-      while (contents.size() < answer.at("sizes").at(name)) {
-        request["offset"] = contents.size();
-        contents += runtime::decode_snapshot_chunk(
+    for (std::size_t offset = 0; offset < answer.at("sizes").at(name);) {
+      request["offset"] = offset;
+      std::string chunk;
+      try {
+        chunk = runtime::decode_snapshot_chunk(
             send_host_request(state_directory, host_name, request, timeout));
+      } catch (const std::runtime_error& error) {
+        throw std::runtime_error(
+            fmt::format("cannot read {} of host {}: {}", name, host_name, error.what()));
       }
-    } catch (const std::runtime_error& error) {
-      throw std::runtime_error(
-          fmt::format("cannot read {} of host {}: {}", name, host_name, error.what()));
+      handle_chunk(chunk);
+      offset += chunk.size();
     }
-    return contents;
   };
   return snapshot;
 }
 
 }  // namespace
 
+void read_chunks(const fs::path& path, const ChunkHandler& handle_chunk) {
+  runtime::FrozenFile file;
+  try {
+    file = {runtime::open_file(path, O_RDONLY), fs::file_size(path)};
+  } catch (const std::system_error& error) {
+    throw InputError(fmt::format("cannot read {}: {}", path.string(), error.code().message()));
+  }
+  read_frozen_chunks(file, handle_chunk);
+}
+
 MachineSnapshot open_local_snapshot(const fs::path& state_directory, Duration timeout,
                                     const fs::path& temporary_directory) {
   const auto state = std::make_shared<runtime::StateSnapshot>(
       runtime::open_state_snapshot(state_directory, timeout, temporary_directory));
-  MachineSnapshot snapshot{
-      .read_file = [state](const std::string& name) { return state->files.at(name).read_bytes(); },
-      .unreadable_replicas = state->unreadable_replicas};
+  MachineSnapshot snapshot{.read_file =
+                               [state](const std::string& name, const ChunkHandler& handle_chunk) {
+                                 read_frozen_chunks(state->files.at(name), handle_chunk);
+                               },
+                           .unreadable_replicas = state->unreadable_replicas};
   for (const auto& [name, file] : state->files) snapshot.file_names.push_back(name);
   return snapshot;
 }

@@ -7,10 +7,13 @@
 
 namespace skylease::operations {
 
+/// Gets a file in order, in parts of bounded size. The service records can have gigabytes.
+using ChunkHandler = std::function<void(std::string_view chunk)>;
+
 struct MachineSnapshot {
   std::string host_name;  ///< Empty for the machine of the command.
   std::vector<std::string> file_names;
-  std::function<std::string(const std::string& name)> read_file;
+  std::function<void(const std::string& name, const ChunkHandler& handle_chunk)> read_file;
   /// See `runtime::StateSnapshot`.
   std::map<std::string, std::string> unreadable_replicas;
 };
@@ -19,6 +22,8 @@ struct ClusterSnapshot {
   std::vector<MachineSnapshot> machines;
   HostErrors host_errors;
 };
+
+void read_chunks(const std::filesystem::path& path, const ChunkHandler& handle_chunk);
 
 /// See `runtime::open_state_snapshot`.
 MachineSnapshot open_local_snapshot(const std::filesystem::path& state_directory, Duration timeout,

@@ -10,6 +10,7 @@
 #include "core/errors.hpp"
 #include "history/segments.hpp"
 #include "operations/host_requests.hpp"
+#include "operations/interruption.hpp"
 #include "runtime/directories/state_directory.hpp"
 #include "runtime/launcher/progress_printer.hpp"
 #include "runtime/node_key.hpp"
@@ -84,6 +85,7 @@ class ClusterClient::RemoteOperation {
 
 ClusterClient ClusterClient::make_host_client(std::string host_name) const {
   ClusterClient client(directory_, timeout_);
+  client.has_restarted_nodes_ = has_restarted_nodes_;
   client.remote_ = std::make_shared<RemoteOperation>(directory_, std::move(host_name));
   return client;
 }
@@ -186,6 +188,9 @@ void ClusterClient::run_operation(const std::function<void()>& operation) {
         "--state {}: the launcher has stopped during this command, which can have taken effect; "
         "read `status` after `up`",
         directory_.string()));
+  } catch (const InputError& error) {
+    if (!*has_restarted_nodes_) throw;
+    throw std::runtime_error(fmt::format("{}; some nodes have already restarted", error.what()));
   }
 }
 
@@ -234,6 +239,7 @@ void ClusterClient::restart_nodes(
     return fmt::format("the disk of the state directory or of {} does not respond",
                        describe_nodes(nodes));
   });
+  *has_restarted_nodes_ = true;
 }
 
 void ClusterClient::delete_replaced_disks(std::span<const NodeState> replicas) const {
@@ -292,7 +298,10 @@ void ClusterClient::wait_for(
     const std::function<std::optional<std::string>()>& find_blocker) const {
   const auto clock = runtime::RunClock::from_current_time(Time::zero());
   Time next_progress_time = progress_interval;
-  while (const std::optional<std::string> blocker = find_blocker()) {
+  while (true) {
+    throw_if_interrupted();
+    const std::optional<std::string> blocker = find_blocker();
+    if (!blocker) return;
     if (clock.get_time() >= timeout_) {
       throw std::runtime_error(
           fmt::format("timeout after {} s: {}", to_seconds(timeout_), *blocker));

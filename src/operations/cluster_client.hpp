@@ -87,8 +87,8 @@ class ClusterClient {
   ClusterClient make_host_client(std::string host_name) const;
   /// Until the client is destroyed, makes this call throw InputError in other processes.
   void lock_operations();
-  /// Calls `operation` with the lock. If the launcher stops meanwhile, the exception is no
-  /// InputError, because earlier steps can have taken effect.
+  /// Calls `operation` with the lock. If the launcher stops meanwhile, or nodes have restarted,
+  /// the exception is no InputError, because earlier steps can have taken effect.
   void run_operation(const std::function<void()>& operation);
 
   ClusterState query_cluster() const;
@@ -124,7 +124,7 @@ class ClusterClient {
   std::vector<std::string> stop_cluster() const;
 
   /// Calls `find_blocker` until it returns nothing, and prints its result every few seconds. At
-  /// the timeout, throws `std::runtime_error` with the last result.
+  /// the timeout, throws `std::runtime_error` with the last result. See also `run_interruptibly`.
   void wait_for(const std::function<std::optional<std::string>()>& find_blocker) const;
 
  private:
@@ -137,6 +137,8 @@ class ClusterClient {
   Duration timeout_;
   runtime::FileDescriptor lock_;
   std::shared_ptr<RemoteOperation> remote_;  ///< Null for the local launcher.
+  /// Shared with the clients of other machines.
+  std::shared_ptr<bool> has_restarted_nodes_ = std::make_shared<bool>(false);
 };
 
 /// Makes the running clusters among `directories` complete their current history segment. Returns

@@ -12,6 +12,20 @@ bool is_serving_instance(const NodeState& node) {
   return node.metrics.contains("standby") && !node.has_flag("standby");
 }
 
+Nodes list_current_instances(const Nodes& nodes) {
+  Nodes instances = filter_nodes(nodes, Role::terminal_host);
+  std::map<TerminalHostId, double> assignments;
+  for (const NodeState& instance : filter_nodes(instances, is_serving_instance)) {
+    double& assignment = assignments[get_host_id(instance.get_address())];
+    assignment = std::max(assignment, instance.get_metric("assignment"));
+  }
+  std::erase_if(instances, [&](const NodeState& instance) {
+    return instance.has_flag("standby") ||
+           instance.get_metric("assignment") < assignments[get_host_id(instance.get_address())];
+  });
+  return instances;
+}
+
 Json summarize_customer_hosts(const Nodes& nodes) {
   std::map<TerminalHostId, Nodes> hosts;
   for (const NodeState& node : filter_nodes(nodes, Role::terminal_host))

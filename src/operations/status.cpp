@@ -167,8 +167,9 @@ std::optional<std::string> find_service_blocker(const ClusterState& cluster) {
 }
 
 UserCounts count_users(const ClusterState& cluster) {
-  UserCounts counts{.refused = sum_metric(cluster.nodes, "refused_users"),
-                    .minimums_served = sum_metric(cluster.nodes, "min_rate_users_served")};
+  const Nodes hosts = list_current_instances(cluster.nodes);
+  UserCounts counts{.refused = sum_metric(hosts, "refused_users"),
+                    .minimums_served = sum_metric(hosts, "min_rate_users_served")};
   bool has_all_leaders = true;
   for (const auto& [region, group] : group_by_region(cluster.nodes)) {
     if (!group.replicas.front().is_region_active) continue;
@@ -184,7 +185,7 @@ UserCounts count_users(const ClusterState& cluster) {
   }
   // No ledger counts a user while it is transferred.
   const auto merge_reported = [&](const char* metric, std::uint64_t& count) {
-    const std::uint64_t reported_count = sum_metric(cluster.nodes, metric);
+    const std::uint64_t reported_count = sum_metric(hosts, metric);
     count = std::max(count, reported_count);
     return count - reported_count;
   };

@@ -160,7 +160,7 @@ void check_column_label(const Column& column, const std::string& heading, const 
   if (!has_other_direction && (is_inherited || !has_other_unit)) return;
   reject_input(location,
                fmt::format("the label \"{}\" states another {} than the column \"{}\" has as {}; "
-                           "state it in one header row, or select the column with `columns`",
+                           "correct the label, or state it in the heading",
                            abbreviate_text(label), has_other_direction ? "direction" : "unit",
                            abbreviate_text(heading), column.key));
 }

@@ -68,6 +68,17 @@ class CoverageCache::Implementation {
  public:
   explicit Implementation(const Network& network) : network_(network) {}
 
+  /// Replaces `cache` if its network was replaced by an earlier one, as after a restore. Cached
+  /// results can name nodes that such a network lacks.
+  static Implementation& get_current(std::unique_ptr<Implementation>& cache) {
+    const Network& network = cache->network_;
+    if (network.revision < cache->revision_ || network.get_access_node_count() < cache->node_count_)
+      cache = std::make_unique<Implementation>(network);
+    cache->revision_ = network.revision;
+    cache->node_count_ = network.get_access_node_count();
+    return *cache;
+  }
+
   const TileView& get_view(TileId tile, Epoch epoch) {
     if (const auto entry = views_.find(tile); entry != views_.end()) {
       const TileView& view = *entry->second;
@@ -204,6 +215,8 @@ class CoverageCache::Implementation {
   }
 
   const Network& network_;
+  std::uint32_t revision_ = 0;
+  std::size_t node_count_ = 0;
   boost::unordered_flat_map<TileId, std::unique_ptr<TileView>> views_;
   CellIndex cells_{network_};
   topology::SatelliteIndex satellites_{network_};
@@ -222,24 +235,27 @@ CoverageCache::CoverageCache(CoverageCache&&) noexcept = default;
 CoverageCache::~CoverageCache() = default;
 
 const TileView& CoverageCache::get_view(TileId tile, Epoch epoch) {
-  return implementation_->get_view(tile, epoch);
+  return Implementation::get_current(implementation_).get_view(tile, epoch);
 }
 
 TileView CoverageCache::compute_view(TileId tile, Epoch epoch, std::size_t max_satellite_count) {
-  return implementation_->compute_view(tile, epoch, max_satellite_count);
+  return Implementation::get_current(implementation_)
+      .compute_view(tile, epoch, max_satellite_count);
 }
 
 std::vector<BeamPass> CoverageCache::compute_passes(TileId tile, Epoch epoch,
                                                     AccessNodeId satellite) {
-  return implementation_->compute_passes(tile, epoch, satellite);
+  return Implementation::get_current(implementation_).compute_passes(tile, epoch, satellite);
 }
 
 std::vector<AccessNodeId> CoverageCache::find_nearby_nodes(TileId tile, Epoch epoch) {
-  return implementation_->find_nearby_nodes(tile, epoch);
+  return Implementation::get_current(implementation_).find_nearby_nodes(tile, epoch);
 }
 
 float CoverageCache::get_penalty_db(TileId tile, AccessNodeId satellite, Epoch epoch) {
-  return implementation_->get_avoidance().get_penalty_db(tile, satellite, epoch);
+  return Implementation::get_current(implementation_)
+      .get_avoidance()
+      .get_penalty_db(tile, satellite, epoch);
 }
 
 std::size_t CoverageCache::get_cached_tile_count() const {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "access_node/node_fixture.hpp"
 #include "core/timing.hpp"
 #include "radio/link_budget.hpp"
@@ -83,6 +85,15 @@ TEST_F(ClaimTest, FloorNeedsAValidTokenOfItsUser) {
   token.expiry_epoch = get_epoch(true_time) + 2;
   send_claim(claim, sign_token(token_key, token));
   EXPECT_THAT(take_results(), ElementsAre(IsResult(0, granted)));
+}
+
+TEST_F(ClaimTest, KnownIssueTokenOutlastsItsUsersRemoval) {
+  const AdmissionToken token = make_token(UserId{0});
+  send_plan(leader, {}, {0});
+  run_for(5s);
+  send_claim(make_claim(0, 30, 30), token);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(take_results(), ElementsAre(IsResult(0, unauthorized))),
+                          "take_results");
 }
 
 TEST_F(ClaimTest, FloorIsLimitedToTheAdmittedRate) {

@@ -1,4 +1,5 @@
 // A host frees its deleted customers, and keeps only their tombstones.
+#include <gtest/gtest-spi.h>
 #include <malloc.h>
 
 #include "customers/customer_cluster.hpp"
@@ -44,8 +45,12 @@ TEST_F(DeletedTerminalTest, HostKeepsUnder300BytesOfEach) {
     run_for(1s);
   }
   // The second measurement follows a restart, which loads every terminal.
-  for (int count = 0; count < 2; ++count)
-    EXPECT_LT(measure_host_bytes() - initial_bytes, 300 * batch_count * batch_size);
+  for (int count = 0; count < 2; ++count) {
+    const std::int64_t kept_bytes = measure_host_bytes() - initial_bytes;
+    EXPECT_LT(kept_bytes, 300 * batch_count * batch_size);
+    // Known issue: tombstones are never freed.
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(kept_bytes, 16 * batch_count * batch_size), "kept_bytes");
+  }
 }
 
 TEST_F(DeletedTerminalTest, TombstoneIsListedOnceWithItsSettings) {

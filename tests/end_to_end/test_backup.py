@@ -1,6 +1,9 @@
 """`backup` and `restore` on one machine. test_host_operations.py has several machines."""
 
 import concurrent.futures
+import contextlib
+import os
+import sqlite3
 import threading
 
 import pytest
@@ -91,6 +94,29 @@ def test_backup_and_restore_replace_nothing_and_reject_damage(cluster, tmp_path)
     (backup / "backup.json").unlink()
     assert "backup.json" in restored.read_error("restore", backup)
     assert not restored.directory.exists()
+
+
+def test_memory_of_backup_and_restore_is_independent_of_file_sizes(cluster, tmp_path):
+    def measure_peak_bytes(*arguments):
+        pid = os.posix_spawn(cluster.program, [cluster.program, *arguments], os.environ)
+        _, status, usage = os.wait4(pid, 0)
+        assert status == 0
+        return usage.ru_maxrss << 10
+
+    cluster.run_command("down")
+    # A new process inherits the peak of its parent.
+    file_bytes = ((measure_peak_bytes("--version") >> 20) + 64) << 20
+    (cluster.directory / "usage").mkdir(exist_ok=True)
+    with contextlib.closing(sqlite3.connect(cluster.directory / "usage/records.sqlite")) as store:
+        store.execute("CREATE TABLE padding (body BLOB)")
+        store.executemany("INSERT INTO padding VALUES (zeroblob(?))",
+                          [(1 << 20,)] * (file_bytes >> 20))
+        store.commit()
+    backup = tmp_path / "backup"
+    assert measure_peak_bytes("backup", "--state", cluster.directory,
+                              "--output", backup) < file_bytes
+    assert measure_peak_bytes("restore", backup, "--state", tmp_path / "restored") < file_bytes
+    assert (tmp_path / "restored/usage/records.sqlite").stat().st_size > file_bytes
 
 
 def test_simulate_leaves_backups_and_state_directories_alone(cluster, tmp_path):

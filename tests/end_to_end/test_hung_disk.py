@@ -96,6 +96,10 @@ def test_replace_that_times_out_on_a_hung_replica_disk_has_no_effect(cluster):
         cluster.run_command("fault", "kill", "controller:0.1", "duration_s=0", "disk=empty")
     cluster.wait_until_healthy()
     assert marker_path.exists()
+    cluster.run_command("down")
+    faults = [fault for path in cluster.directory.glob("segments/*/run.json")
+              for fault in json.loads(path.read_text())["faults"]]
+    assert {fault["node_name"] for fault in faults if "empties_disk" in fault} == {"controller:0.1"}
 
 
 def test_replace_keeps_the_old_log_until_the_replica_votes(cluster):

@@ -1,8 +1,10 @@
 """`drain`, `restart` and `replace` for the nodes of other machines."""
 
 import fcntl
+import signal
+import subprocess
 
-from process_cluster import find_node_processes
+from process_cluster import TIMEOUT_S, find_node_processes, wait_until
 
 
 def list_drained_nodes(host):
@@ -38,6 +40,19 @@ def test_one_command_maintains_the_nodes_of_all_machines(serving_hosts):
         fcntl.lockf(lock, fcntl.LOCK_EX)
         error = edge.read_error("restart", "gateway:b")
     assert "host b: " in error and "another operation is in progress" in error
+    with open(hosts["b"].directory / "operation.lock", "w") as lock:
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        error = edge.read_error("restart", "controller:0.0", "gateway:b", expected_status=3)
+    assert "some nodes have already restarted" in error
+
+    # The second replica is needed for the quorum, so this command waits.
+    with subprocess.Popen([edge.program, "drain", "--state", edge.directory,
+                           "controller:0.1", "controller:0.2"]) as command:
+        wait_until(lambda: list_drained_nodes(edge) == replicas[1:])
+        command.terminate()
+        assert command.wait(TIMEOUT_S) == -signal.SIGTERM
+    assert list_drained_nodes(edge) == []
+    edge.run_command("drain", "--undo", "controller:0.2")
 
     hosts["a"].run_command("down")
     result = edge.run_command("restart", "gateway:a", "gateway:b", expected_statuses=(3,))

@@ -79,11 +79,10 @@ TEST_F(InputAmbiguityTest, SecondHeaderRowMustAgreeWithTheHeadings) {
     EXPECT_THAT(get_error(make_text(fmt::format("{}\n1,0,10,2", header))),
                 HasSubstr(fmt::format("states another {}", difference)));
   }
-  for (const auto& [header, keys] : std::vector<std::array<const char*, 2>>{
-           {"Site,,,Uplink\nname,lat,lon,CIR (kbps)", "columns.min_uplink_kbps = 'CIR (kbps)'"},
-           {"Uplink survey,,,\nname,lat,lon,CIR (kbps)", ""},
-           {"Site,,,Downlink\nname,lat,lon,CIR (kbps)\n,deg,deg,kbit/s", ""}}) {
-    const std::string text = make_text(fmt::format("{}\nA,0,10,2", header), keys);
+  for (const char* header :
+       {"Site,,,Uplink\nname,lat,lon,CIR up (kbps)", "Uplink survey,,,\nname,lat,lon,CIR (kbps)",
+        "Site,,,Downlink\nname,lat,lon,CIR (kbps)\n,deg,deg,kbit/s"}) {
+    const std::string text = make_text(fmt::format("{}\nA,0,10,2", header));
     EXPECT_EQ(load_text(text).populations[0].listed_users.size(), 1) << header;
   }
 }

@@ -175,6 +175,15 @@ TEST(Coverage, ListsEveryCellThatReachesIntoATile) {
   EXPECT_THAT(cache.get_view(get_tile(to_position({43, -8.6})), 0).cells, testing::IsEmpty());
 }
 
+TEST(Coverage, ForgetsTheNodesThatAnEarlierNetworkLacks) {
+  Network network = make_test_network();
+  const TileId tile = get_tile(network.cells.front().position);
+  CoverageCache cache(network);
+  ASSERT_THAT(cache.get_view(tile, 0).cells, testing::Not(testing::IsEmpty()));
+  network.cells.clear();
+  EXPECT_THAT(cache.get_view(tile, 0).cells, testing::IsEmpty());
+}
+
 TEST(Coverage, EvictsOnlyUnusedTiles) {
   const Network network = make_test_network();
   CoverageCache cache(network);

@@ -7,6 +7,7 @@
 
 #include "core/errors.hpp"
 #include "history/file_io.hpp"
+#include "runtime/network/digest_builder.hpp"
 #include "runtime/node_key.hpp"
 
 namespace skylease::runtime {
@@ -104,8 +105,26 @@ Key derive_key(const Key& parent, std::string_view context) {
   return key;
 }
 
+DigestBuilder::DigestBuilder() {
+  initialize_sodium();
+  const Key key{};
+  crypto_generichash_blake2b_init(&state_, key.data(), key.size(), key.size());
+}
+
+void DigestBuilder::add_bytes(std::string_view bytes) {
+  crypto_generichash_blake2b_update(&state_, get_bytes(bytes), bytes.size());
+}
+
+std::string DigestBuilder::finish_digest() {
+  Key digest{};
+  crypto_generichash_blake2b_final(&state_, digest.data(), digest.size());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
 std::string compute_digest(std::string_view bytes) {
-  return fmt::format("{:02x}", fmt::join(derive_key({}, bytes), ""));
+  DigestBuilder builder;
+  builder.add_bytes(bytes);
+  return builder.finish_digest();
 }
 
 wire::Credential derive_credential(const Key& run_key, NodeAddress node,

@@ -80,7 +80,7 @@ class Service : private LauncherBase {
   void accept_restart(const Json& request, const Responder& respond);
   void probe_disk();
   void restart_nodes(const Json& request, const Responder& respond);
-  bool finish_replacements(const DiskReplacements& replacements) const;
+  bool finish_replacements(const DiskReplacements& replacements, Time kill_time);
   Json delete_replaced_disks(const Json& request);
   void recover_replicas(const Json& request, const Responder& respond);
   Json retire_replicas(const Json& request);

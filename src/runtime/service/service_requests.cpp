@@ -257,7 +257,8 @@ void Service::restart_nodes(const Json& request, const Responder& respond) {
   if (request.value("needs_intent", false) && !restart_intent_.contains_all(nodes))
     return respond([] { return Json(false); });
   const RestartDisk disk = request.at("erases_disk") ? RestartDisk::empty : RestartDisk::kept;
-  schedule_.inject_fault({.action = FaultAction::kill, .disk = disk}, nodes, clock_.get_time());
+  const Time kill_time = clock_.get_time();
+  schedule_.inject_fault({.action = FaultAction::kill, .disk = disk}, nodes, kill_time);
   executor_.execute_steps(clock_.get_time());
   schedule_.end_faults(
       nodes,
@@ -275,15 +276,17 @@ void Service::restart_nodes(const Json& request, const Responder& respond) {
   // A new process answers only after its replacement.
   request_gatherer_.gather_answers(
       {nodes.begin(), nodes.end()}, restart_check_lifetime, [=, this](const Answers&) {
-        respond([&] { return Json(finish_replacements(replacements)); });
+        respond([&] { return Json(finish_replacements(replacements, kill_time)); });
       });
 }
 
 /// Cancels those that a disk has delayed beyond the client's checks. Returns true if there is none.
-bool Service::finish_replacements(const DiskReplacements& replacements) const {
+bool Service::finish_replacements(const DiskReplacements& replacements, Time kill_time) {
   NodeSet cancelled_nodes;
   for (const auto& [node, replacement] : replacements) {
-    if (replacement->try_cancel()) cancelled_nodes.insert(node);
+    if (!replacement->try_cancel()) continue;
+    cancelled_nodes.insert(node);
+    schedule_.retract_disk_erasure(node, kill_time);
   }
   for (const auto& [node, error] : supervisor_.get_disk_errors()) {
     if (cancelled_nodes.contains(node) && !supervisor_.has_backlog(node))

@@ -22,10 +22,15 @@ void sync_path(const std::filesystem::path& path) {
 }
 
 void store_private_file(const std::filesystem::path& path, std::string_view bytes) {
+  stream_private_file(path, [&](const FileDescriptor& file) { write_all(file, bytes); });
+}
+
+void stream_private_file(const std::filesystem::path& path,
+                         const std::function<void(const FileDescriptor&)>& write_contents) {
   const std::filesystem::path temporary_path = path.string() + ".new";
   std::filesystem::remove(temporary_path);
   const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, 0600);
-  write_all(file, bytes);
+  write_contents(file);
   check_system_call(::fdatasync(file.get()), temporary_path.string());
   std::filesystem::rename(temporary_path, path);
   sync_path(path.parent_path());

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <system_error>
@@ -54,6 +55,9 @@ void write_all(const FileDescriptor& file, std::string_view bytes);
 void sync_path(const std::filesystem::path& path);
 /// Replaces `path` atomically and durably with a file of mode 0600.
 void store_private_file(const std::filesystem::path& path, std::string_view bytes);
+/// As `store_private_file`, with what `write_contents` writes.
+void stream_private_file(const std::filesystem::path& path,
+                         const std::function<void(const FileDescriptor&)>& write_contents);
 /// Creates `path` if needed. The result holds its lock, or is empty if another descriptor does.
 FileDescriptor try_lock_file(const std::filesystem::path& path);
 bool is_file_locked(const std::filesystem::path& path);
