@@ -79,6 +79,20 @@ TEST_F(SuspensionTest, RainWithinTheMarginExplainsOnlyTheFirstFiveSeconds) {
   EXPECT_EQ(count_uncaused(), 0);
 }
 
+TEST_F(SuspensionTest, OneFailedNodeExplainsOnlyFiveSecondsOfAProtectedMinimum) {
+  add_fault("slow_cpu", Role::access_node, cell_a, 10s);
+  admissions.pop_back();
+  grants.back().start_epoch = 250;
+  EXPECT_EQ(count_uncaused(), 0);
+  grants.back().start_epoch = 251;
+  EXPECT_EQ(count_uncaused(), 1);
+  admissions[1].reason = AdmissionReason::unprotected;
+  EXPECT_EQ(count_uncaused(), 0);
+  admissions[1].reason = AdmissionReason::none;
+  add_fault("kill", Role::access_node, cell_b, 10s);
+  EXPECT_EQ(count_uncaused(), 0);
+}
+
 TEST_F(SuspensionTest, DeadReplicaIsALastingCauseOnlyWithoutAQuorum) {
   FaultRecord& fault = add_fault("kill", Role::controller, 0, 16s);
   EXPECT_EQ(count_uncaused(), 0);

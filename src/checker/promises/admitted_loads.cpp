@@ -52,11 +52,6 @@ bool is_decided_at_position(const UserTimeline& user, Epoch epoch) {
   });
 }
 
-bool is_protected(const UserTimeline& user) {
-  return std::ranges::count(user.records.admissions, AdmissionReason::unprotected,
-                            &AdmissionRecord::reason) == 0;
-}
-
 /// Returns the ratio of demand to capacity on `beams` without those of `lost_node`, if each unit
 /// has the price of its rate in `beams` and each user takes its cheapest beam. By duality, no
 /// allocation exists if this exceeds 1. `entries` have no other beams.
@@ -193,7 +188,7 @@ void AdmittedLoads::add_user(const UserTimeline& user) {
     const std::vector<BeamQuality> beams = user.channel.list_clear_sky_beams(epoch);
     if (beams.empty()) continue;
     const std::int64_t rate_bps = user.get_min_rate_bps(epoch);
-    const Load load{is_protected(user) ? rate_bps : 0, rate_bps, user.id};
+    const Load load{user.is_protected() ? rate_bps : 0, rate_bps, user.id};
     const double margin_db = user.context.scenario.tunables.fade_margin_db;
     Sample& sample = samples_[epoch];
     add_load(load, sample.clear_sky[beams]);

@@ -134,16 +134,40 @@ EpochSet find_moved_epochs(const UserTimeline& user) {
   return moved;
 }
 
-/// Returns when the user's host, a replica of its region or an access node in its view has a fault.
-EpochSet find_faulty_epochs(const UserTimeline& user) {
+/// Returns when an access node in the user's view has a fault.
+EpochSet find_node_fault_epochs(const UserTimeline& user) {
   const RunContext& context = user.context;
-  EpochSet epochs =
-      find_fault_epochs(context, to_address(context.network.get_terminal_host(user.id)));
+  EpochSet epochs;
   if (context.history.summary.faults.empty()) return epochs;
   for (const AccessNodeId node : user.channel.find_candidates()) {
     epochs |= select_signal_epochs(user.channel, node,
                                    find_fault_epochs(context, to_address(node)) & context.epochs);
   }
+  return epochs;
+}
+
+/// Returns when two or more access nodes have faults, anywhere in the network.
+EpochSet find_multiple_fault_epochs(const RunContext& context) {
+  std::set<NodeAddress> nodes;
+  for (const FaultRecord& fault : context.history.summary.faults) {
+    if (fault.node && fault.node->role == Role::access_node) nodes.insert(*fault.node);
+  }
+  EpochSet faulty;
+  EpochSet multiple;
+  for (const NodeAddress node : nodes) {
+    const EpochSet epochs = extend_causes(find_fault_epochs(context, node));
+    multiple |= faulty & epochs;
+    faulty |= epochs;
+  }
+  return multiple;
+}
+
+/// Returns when the user's host or a replica of its region has a fault.
+EpochSet find_faulty_epochs(const UserTimeline& user) {
+  const RunContext& context = user.context;
+  EpochSet epochs =
+      find_fault_epochs(context, to_address(context.network.get_terminal_host(user.id)));
+  if (context.history.summary.faults.empty()) return epochs;
   for (const TileSpan& span : user.channel.get_path().tile_spans) {
     for (const auto& [region, owned] : list_tile_owners(context, span.tile, span.epochs))
       epochs |= find_region_fault_epochs(context, region) & owned;
@@ -223,6 +247,12 @@ void Suspensions::add_user(const UserTimeline& user, const std::vector<LinkDrop>
   if (!user.has_minimum()) return;
   Causes causes{extend_causes(find_own_causes(user)),
                 extend_causes(find_faded_epochs(user, /*exceeds_margin=*/false))};
+  if (const EpochSet faulty = extend_causes(find_node_fault_epochs(user)); !faulty.is_empty()) {
+    if (!multiple_fault_epochs_) multiple_fault_epochs_ = find_multiple_fault_epochs(user.context);
+    // A protected minimum fits without any one access node.
+    causes.epochs |= user.is_protected() ? faulty & *multiple_fault_epochs_ : faulty;
+    causes.transient_epochs |= faulty;
+  }
   add_grants(user, causes);
   // An overstayer ranks behind the bookings, and counts in the test of every other admission.
   causes.epochs |= extend_causes(find_overstayed_epochs(user));

@@ -33,8 +33,8 @@ class Suspensions {
     EpochSet get_explained_epochs(Epoch start) const;
 
     EpochSet epochs;
-    /// Of first units, lags and rain within the fade margin. An oversold area and a busy machine
-    /// can have those all the time, so they explain only the start of a suspension.
+    /// Of first units, lags, rain within the fade margin and single failures. An oversold area and
+    /// a busy machine can have those all the time, so they explain only the start of a suspension.
     EpochSet transient_epochs;
   };
 
@@ -45,6 +45,7 @@ class Suspensions {
 
   std::map<AccessNodeId, Causes> causes_by_node_;
   std::vector<Suspension> suspensions_;
+  std::optional<EpochSet> multiple_fault_epochs_;  ///< Computed on first use.
 };
 
 }  // namespace skylease::checker

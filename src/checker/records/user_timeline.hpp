@@ -59,6 +59,11 @@ struct UserTimeline {
 
   /// True if the user has a minimum at any time.
   bool has_minimum() const { return admission.terms.highest_min_rate_bps > 0; }
+  /// True unless an answer has marked the minimum as `unprotected`.
+  bool is_protected() const {
+    return std::ranges::count(records.admissions, AdmissionReason::unprotected,
+                              &AdmissionRecord::reason) == 0;
+  }
   std::uint32_t get_min_rate_bps(Epoch epoch) const {
     return admission.terms.owed_rates_bps.get_value(epoch);
   }
