@@ -1,7 +1,9 @@
 """A downtime counts for what the committed admissions, releases and changes of fleet owe."""
 
 import concurrent.futures
+import contextlib
 import shutil
+import sqlite3
 import time
 from types import SimpleNamespace
 
@@ -10,6 +12,7 @@ from customer_cluster import admit_customers, connect_client, sum_owed_s, wait_f
 from lasting_cluster import Cluster
 from ring_cluster import start_ring
 
+RESTORE_KIND = 6  # `UsageRecord.RESTORE`
 DOWNTIME_S = 10
 TOLERANCE_S = 4
 MAX_UNKNOWN_S = 35  # After the loss of a machine.
@@ -110,3 +113,7 @@ def test_service_after_a_restored_backup_is_no_outage(serving_hosts, tmp_path):
     wait_for_more_service(client, user)
     totals = wait_for_more_service(client, user).totals
     assert totals.outage_s <= downtime_s + TOLERANCE_S and totals.unknown_s >= DOWNTIME_S, totals
+    # A machine that is replaced later depends on this record.
+    store_path = serving_hosts["a"].directory / "usage/records.sqlite"
+    with contextlib.closing(sqlite3.connect(store_path)) as store:
+        assert store.execute("SELECT 1 FROM records WHERE kind = ?", (RESTORE_KIND,)).fetchone()
