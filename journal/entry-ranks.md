@@ -28,7 +28,7 @@ a leader lowered stays in its admission epoch, and the terminal log's two epochs
 | Hysteresis for generated vehicles | Their tracks do not jitter |
 
 The chosen hysteresis counts the first crossing at once, and ignores further ones while the customer stays within 100 m of it. Both checkers exempt exactly those from "later arrival".
-The position of that crossing is not stored, so after a restart of its host the next crossing counts once more.
+The position of that crossing is [in the row](bugs/restart-forgets-the-hysteresis.md).
 
 ## Measured
 

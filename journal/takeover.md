@@ -63,7 +63,6 @@ Found by an existing test: the throttle of an overloaded host ended once that ho
 
 - The quarantine is per session, so links with one-epoch grants lose two epochs. Per link it would cost nothing, but needs maps that omit some links.
 - A row has the token of its admission. A successor that finds it expired keeps the inherited floors, but claims no new one until a leader has renewed it.
-- The hysteresis of ranks at an edge is not in the row, so a successor ranks a customer by its last crossing.
 - Two standbys suffice for two lost machines. Nothing creates a third.
 
 ## The resulting design

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "core/floor.hpp"
 #include "customer/positions.hpp"
 #include "customer/transitions.hpp"
 #include "customer/wire_terms.hpp"
@@ -99,16 +100,23 @@ void update_journey_summary(const wire::Customer& previous, wire::Customer& row,
   Epoch entry_epoch = find_last_entry_epoch(previous, epoch);
   if (leaves_booking(find_booked_epoch(previous, epoch), find_booked_epoch(row, epoch)))
     entry_epoch = epoch;
+  if (entry_epoch != summary.entry_epoch() || !is_bound(row) || row.has_itinerary() ||
+      previous.has_itinerary() || find_booked_epoch(row, epoch) > 0 ||
+      get_length(to_position(to_lat_lon(row.position())) -
+                 to_position(to_lat_lon(summary.entry_position()))) > entry_hysteresis_km) {
+    summary.clear_entry_position();
+  }
   if (move) {
     const bool is_entry =
-        is_bound(previous) &&
+        is_bound(previous) && !summary.has_entry_position() &&
         (move->crosses_edge || get_position_tile(get_row_position(previous, epoch)) !=
                                    get_position_tile(get_row_position(row, epoch)));
     entry_epoch = std::max(entry_epoch, is_entry ? epoch : move->itinerary_entry_epoch);
-    summary.set_move_epoch(epoch);
+    if (is_entry) *summary.mutable_entry_position() = row.position();
+    if (row.has_itinerary()) summary.set_move_epoch(epoch);
   }
   summary.set_revision(row.revision());
-  summary.set_change_epoch(epoch);
+  if (has_journey(row)) summary.set_change_epoch(epoch);
   summary.set_entry_epoch(entry_epoch);
   *row.mutable_journey_summary() = summary;
 }

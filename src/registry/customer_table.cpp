@@ -282,7 +282,8 @@ void CustomerTable::commit_row(wire::Customer& row, const std::optional<customer
   const std::uint64_t previous_revision = row.revision();
   cursor_.set_revision(cursor_.revision() + 1);
   row.set_revision(cursor_.revision());
-  if (summary_epoch_ && (customer::has_journey(row) || row.has_journey_summary())) {
+  if (summary_epoch_ &&
+      (customer::has_journey(row) || row.has_journey_summary() || row.entry_epoch() > 0)) {
     customer::update_journey_summary(rows_.find_row(to_id<UserId>(row.user())).value_or(row), row,
                                      *summary_epoch_, move);
   }

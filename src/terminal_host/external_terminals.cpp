@@ -128,7 +128,7 @@ void ExternalTerminals::start_terminals(Time process_start, bool is_takeover) {
   std::vector<UserId> users;
   visit_rows([&](Customer row) {
     const auto user = to_id<UserId>(row.user());
-    if (has_journey(row) || row.has_journey_summary()) {
+    if (has_journey(row)) {
       resume_journey(row);
       cache_.store_row(row);
     }
@@ -241,6 +241,10 @@ void ExternalTerminals::track_move(const Customer& previous, Customer& row) {
   if (row.entry_epoch() == move_epoch) row.set_entry_epoch(row.previous_entry_epoch());
   if (is_stationary) return terminals_.delay_requests(user, move_epoch);
   row.set_has_moved(true);
+  // A terminal's own hysteresis does not survive a restart or takeover.
+  if (!row.has_itinerary() && customer::has_current_summary(row) &&
+      row.journey_summary().has_entry_position() && committed_epoch <= row.entry_epoch())
+    return;
   if (customer::crosses_tile_or_cell_edge(radio_.get_network(),
                                           world_.get_position(user, move_epoch - 1),
                                           round_position(row.position()), move_epoch)) {

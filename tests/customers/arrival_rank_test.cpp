@@ -80,6 +80,32 @@ TEST_F(ArrivalRankTest, HostThatMissedARoundTripRanksFromTheReturn) {
   EXPECT_GE(list_rank_epochs(users, region).front(), return_epoch);
 }
 
+TEST_F(ArrivalRankTest, JitterAtAnEdgeCountsOnceAcrossRestarts) {
+  constexpr double step_deg = 0.0003;  // 33 m
+  LatLon outside = origin;
+  while (get_tile(to_position(outside)) == get_tile(to_position(origin)))
+    outside.lon_deg += step_deg;
+  const LatLon inside{0, outside.lon_deg - step_deg};
+  const Users users = admit_group(inside, 1);
+  const auto get_rank_epoch = [&] { return list_rank_epochs(users, region).front(); };
+  const Epoch admission_epoch = get_rank_epoch();
+  move_users(users, outside);
+  const Epoch entry_epoch = get_rank_epoch();
+  EXPECT_GT(entry_epoch, admission_epoch);
+  restart_nodes({customer_host});
+  run_for(2s);
+  move_users(users, inside);
+  EXPECT_EQ(get_rank_epoch(), entry_epoch);
+  restore_nodes({{customer_host, {}}});
+  run_for(3s);
+  move_users(users, outside);
+  // The registry's epoch of a move can precede that of the host.
+  EXPECT_NEAR(get_rank_epoch(), entry_epoch, 1);
+  move_users(users, {0, outside.lon_deg + 10 * step_deg});
+  move_users(users, inside);
+  EXPECT_GT(get_rank_epoch(), entry_epoch + 1);
+}
+
 TEST_F(ArrivalRankTest, ChangeOfTermsKeepsTheRanksOfEarlyArrivals) {
   const Users users = overfill_destination();
   const std::vector<Epoch> epochs = list_rank_epochs(users, region);
