@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <limits>
+#include <utility>
 
 namespace skylease {
 namespace {
@@ -32,11 +33,12 @@ void ServiceTerms::set_rates(const ContractRates& rates, double uplink_ratio) {
   max_rate_bps = rates.max_downlink_bps;
   uplink = {};
   if (!rates.has_uplink()) return;
-  // Too low a ratio is safe: `get_floor_cqi` then lowers the modulation, which adds units.
+  // Too low a ratio is safe: `get_floor_cqi` then lowers the modulation, which adds units. The
+  // ratio sizes the floors, so it must not depend on a maximum, whose changes are not tested.
   const std::uint64_t max_steps =
       std::min<std::uint64_t>(std::numeric_limits<std::uint8_t>::max(),
                               std::numeric_limits<std::uint32_t>::max() * steps_per_one /
-                                  std::max(rates.min_uplink_bps, rates.max_uplink_bps));
+                                  std::max(rates.min_uplink_bps, 1U));
   uplink.ratio_steps = static_cast<std::uint8_t>(
       std::clamp<std::uint64_t>(static_cast<std::uint64_t>(std::ceil(uplink_ratio * steps_per_one)),
                                 steps_per_one, max_steps));
@@ -46,11 +48,12 @@ void ServiceTerms::set_rates(const ContractRates& rates, double uplink_ratio) {
   uplink.other_min_bps = uplink.determines_minimum ? min_rate_bps : rates.min_uplink_bps;
   if (uplink.determines_minimum) min_rate_bps = paired_min_bps;
 
+  uplink.other_max_bps = rates.max_uplink_bps;
+  if (uplink.has_unpaired_maximum()) return;
   const std::uint32_t paired_max_bps = to_paired_rate(rates.max_uplink_bps, uplink);
   uplink.determines_maximum =
       max_rate_bps > 0 && (paired_max_bps == 0 || paired_max_bps > max_rate_bps);
-  uplink.other_max_bps = uplink.determines_maximum ? max_rate_bps : rates.max_uplink_bps;
-  if (uplink.determines_maximum) max_rate_bps = paired_max_bps;
+  if (uplink.determines_maximum) uplink.other_max_bps = std::exchange(max_rate_bps, paired_max_bps);
 }
 
 ContractRates ServiceTerms::get_rates() const {

@@ -52,6 +52,12 @@ struct UplinkTerms {
   bool determines_minimum = false;
   bool determines_maximum = false;
 
+  /// True if the paired rate of the uplink maximum exceeds 32 bits, so that it limits nothing.
+  /// `ServiceTerms::max_rate_bps` is then the downlink's, and does not limit the paired rate.
+  bool has_unpaired_maximum() const {
+    return !determines_maximum && std::uint64_t{other_max_bps} * ratio_steps >
+                                      std::uint64_t{UINT32_MAX} * ratio_steps_per_one;
+  }
   bool operator==(const UplinkTerms&) const = default;
 };
 
@@ -77,7 +83,8 @@ struct ServiceTerms {
   }
   std::uint32_t get_min_uplink_bps() const { return has_uplink() ? get_rates().min_uplink_bps : 0; }
   std::uint32_t limit_rate(std::uint32_t rate_bps) const {
-    return max_rate_bps > 0 ? std::min(rate_bps, max_rate_bps) : rate_bps;
+    return max_rate_bps > 0 && !uplink.has_unpaired_maximum() ? std::min(rate_bps, max_rate_bps)
+                                                              : rate_bps;
   }
   bool operator==(const ServiceTerms&) const = default;
 };

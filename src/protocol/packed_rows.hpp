@@ -29,8 +29,9 @@ struct RowCodec;
 
 /// Some rows can continue with a *tail*, which a bit of one of their values announces. A program
 /// that does not know the tail finds that value out of range. A specialization has `flag_index`,
-/// `flag_mask`, `static std::optional<Tail> get_tail(const Row&)` and
-/// `static void set_tail(Row&, const Tail&)`, where `Tail` has a `RowCodec`.
+/// `flag_mask`, `static std::optional<Tail> get_tail(const Row&)`,
+/// `static void set_tail(Row&, const Tail&)`, where `Tail` has a `RowCodec`, and
+/// `static bool is_valid(const Row&)` for the conditions that depend on the tail.
 template <typename Row>
 struct RowTail {};
 
@@ -88,16 +89,20 @@ std::optional<Row> consume_row(std::span<const std::uint32_t>& input) {
   std::copy_n(input.begin(), values.size(), values.begin());
   input = input.subspan(values.size());
   if constexpr (HasTail<Row>) {
-    if (std::uint32_t& flags = values[RowTail<Row>::flag_index]; flags & RowTail<Row>::flag_mask) {
-      flags &= ~RowTail<Row>::flag_mask;
-      std::optional<Row> row = RowCodec<Row>::decode_row(values);
+    std::uint32_t& flags = values[RowTail<Row>::flag_index];
+    const bool has_tail = (flags & RowTail<Row>::flag_mask) != 0;
+    flags &= ~RowTail<Row>::flag_mask;
+    std::optional<Row> row = RowCodec<Row>::decode_row(values);
+    if (row && has_tail) {
       const auto tail = consume_row<typename RowTail<Row>::Tail>(input);
-      if (!row || !tail) return std::nullopt;
+      if (!tail) return std::nullopt;
       RowTail<Row>::set_tail(*row, *tail);
-      return row;
     }
+    if (row && !RowTail<Row>::is_valid(*row)) row.reset();
+    return row;
+  } else {
+    return RowCodec<Row>::decode_row(values);
   }
-  return RowCodec<Row>::decode_row(values);
 }
 
 /// Returns nothing if any row is incomplete or out of range.

@@ -104,10 +104,7 @@ std::optional<ServiceTerms> RowCodec<ServiceTerms>::decode_row(const Values& val
                            .priority = static_cast<std::uint8_t>(options >> 4 & 3),
                            .weight = static_cast<std::uint8_t>((options >> 6) + 1),
                            .max_rate_bps = max_rate_bps};
-  if (terms.max_links == 0 || options >> 6 >= max_weight ||
-      terms.limit_rate(min_rate_bps) < min_rate_bps) {
-    return std::nullopt;
-  }
+  if (terms.max_links == 0 || options >> 6 >= max_weight) return std::nullopt;
   return terms;
 }
 

@@ -67,6 +67,10 @@ struct UplinkTermsTail {
   static std::optional<UplinkTerms> get_tail(const auto& row) { return get_tail(row.terms); }
   static void set_tail(ServiceTerms& terms, const UplinkTerms& tail) { terms.uplink = tail; }
   static void set_tail(auto& row, const UplinkTerms& tail) { set_tail(row.terms, tail); }
+  static bool is_valid(const ServiceTerms& terms) {
+    return terms.limit_rate(terms.min_rate_bps) == terms.min_rate_bps;
+  }
+  static bool is_valid(const auto& row) { return is_valid(row.terms); }
 };
 
 template <>

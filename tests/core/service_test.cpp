@@ -1,6 +1,5 @@
 #include "core/service.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -30,10 +29,18 @@ TEST(ServiceTermsTest, DirectionThatNeedsMoreUnitsDeterminesEachPairedRate) {
   EXPECT_EQ(make_terms({256'000, 300'000, 64'000, 0}).max_rate_bps, 0);
 }
 
-TEST(ServiceTermsTest, KnownIssueHugeUplinkMaximumChangesThePairedMinimum) {
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(make_terms({0, 0, 5'000'000, 4'000'000'000}).min_rate_bps, 10'000'000),
-      "min_rate_bps");
+TEST(ServiceTermsTest, NoMaximumChangesThePairedMinimum) {
+  for (const std::uint32_t max_downlink_bps : {0U, 1'000'000U, 4'000'000'000U}) {
+    for (const std::uint32_t max_uplink_bps : {0U, 100'000'000U, 4'000'000'000U}) {
+      const ServiceTerms terms = make_terms({0, max_downlink_bps, 5'000'000, max_uplink_bps});
+      EXPECT_EQ(terms.min_rate_bps, 10'000'000);
+      EXPECT_EQ(terms.get_uplink_ratio(), 2);
+    }
+  }
+}
+
+TEST(ServiceTermsTest, DownlinkMaximumDoesNotLimitAHugeUplinkMaximum) {
+  EXPECT_EQ(make_terms({0, 1'000'000, 0, 4'000'000'000}).limit_rate(UINT32_MAX), UINT32_MAX);
 }
 
 TEST(ServiceTermsTest, EveryContractIsRestoredExactly) {

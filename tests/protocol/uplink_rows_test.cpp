@@ -31,6 +31,16 @@ TEST(UplinkRowsTest, RequestsAndAnswersKeepUplinkTerms) {
   EXPECT_EQ(decode_rows<Answer>(answer).value().at(0).terms, terms);
 }
 
+TEST(UplinkRowsTest, OnlyAnUnpairedMaximumCanBeBelowThePairedMinimum) {
+  LedgerEntry entry = make_entry({0, 1'000'000, 5'000'000, 4'000'000'000});
+  PackedValues packed;
+  append_row(packed, entry);
+  EXPECT_EQ(decode_rows<LedgerEntry>(packed), std::vector{entry});
+  entry.terms.uplink.other_max_bps = 5'000'000;
+  append_row(packed, entry);
+  EXPECT_FALSE(decode_rows<LedgerEntry>(packed));
+}
+
 TEST(UplinkRowsTest, ProgramWithoutTailsRejectsTheRow) {
   PackedValues packed;
   append_row(packed, make_entry({256'000, 0, 64'000}).terms);
