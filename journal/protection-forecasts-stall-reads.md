@@ -16,3 +16,4 @@ whose group's centre always has over 8 above the mask, needs no search of in-lin
 2.7 core-seconds under 1,200 satellites and 10 under 12,000, on a loaded machine. Most of that lists the passes over each tile group. Bent pipes and `gso_avoidance_deg` always need the search.
 
 Responses to changes still wait for their forecasts, [up to 57 s under a sparse sky](release-checks.md#reproductions-of-earlier-bugs).
+On three reserved cores, 1,000 moves under a ring of 48 satellites took 3.5 s within 5 degrees of the equator, and 0.9 s within 60. Most of that is the search for in-line events.

@@ -12,3 +12,4 @@ each side thus takes at most its regions' part of the room. Tiles are published 
 **Cost.** With gateway limits, a region whose load changes sends each other region a message every 0.4 s. While one of N regions is silent, each other region can take only 1/N to 1/2 of the room. Networks without backhaul limits are unchanged.
 
 **What remains.** Two regions that share beams admit 247 or 248 users where one admits 244. A published load is a clear-sky rate that matches the tile's users only on average over its links.
+Matching it at the tightest sample gave 247 to 253 in four seeds, and matching it at the worst SNR 230 to 235, where one region admits 244 to 248. Neither was kept.

@@ -55,6 +55,14 @@ TEST_F(BookingTest, KnownIssueQuotedCountIsWrongBesideAnotherTown) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(compute_quoted_ratio(120), 1), "compute_quoted_ratio");
 }
 
+TEST_F(BookingTest, KnownIssueBurstIsRefusedUntilARebuild) {
+  sales.admit_residents({port.lat_deg, port.lon_deg + 3}, 150);
+  const int burst_count = sales.admit_residents(port, 500);
+  sales.wait_for_rebuild();
+  const int later_count = sales.admit_residents(port, 500);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(later_count, 0.03 * burst_count), "later_count");
+}
+
 TEST_F(BookingTest, BookingsShareCapacityOverTimeAndExcludeOpenEndedMinimums) {
   const int count = sales.fill_itinerary(make_stay(port, 20 * 24h, 21 * 24h));
   EXPECT_GT(count, 50);
