@@ -24,3 +24,8 @@ The verdict says that it lists every exemption. A reading of the checker found a
 
 Twelve pinned seeds had become plain tests after changes of timing. Each ran again with its own `run.seed` and with 101 to 120: 2 of 252 runs failed, `clocks` 469 with 105 and `single` 5500004 with 107.
 Both are stored in `tests/fault_search/known_failures`. The first fails at 040e38b too; the second was not run there.
+
+## An evicted link that would have needed one link too many
+
+In `later_arrival_follows_a_preemption` with seed 3, higher ranks cut two of a minimum's three parts, and a fourth part evicted the third. `check` added all four, found that the evicted beam would have served the minimum, and counted an `overcommit` for the later arrival there.
+An evicted beam is now `immaterial_beam` if the user's other grants already take all of its links. This counts less. `LaterArrivalMayTakeUnitsThatWouldNotHaveServedTheMinimum` plants both sides.

@@ -420,6 +420,10 @@ TEST_F(DisplacementTest, LaterArrivalMayTakeUnitsThatWouldNotHaveServedTheMinimu
   add_link(0, cell_a, 2s, 10s, LinkEndReason::link_limit);
   EXPECT_EQ(count_overcommits(min_rate_units - 1, 1), 0) << "the terminal evicted cell A";
   EXPECT_EQ(count_overcommits(min_rate_units, min_rate_units - 2), 1) << "cell A would have served";
+  add_grant(0, cell_c, {100, 102}, 0, 1);
+  EXPECT_EQ(count_overcommits(min_rate_units, min_rate_units - 3), 0) << "it has only two links";
+  scenario.populations[0].max_links = 3;
+  EXPECT_EQ(count_overcommits(min_rate_units, min_rate_units - 3), 1) << "it has three links";
 }
 
 TEST_F(DisplacementTest, LateFirstGrantOfALaterAdmissionIsAnOvercommitUnlessItHasPriority) {

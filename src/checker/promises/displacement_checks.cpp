@@ -71,9 +71,16 @@ void mark_immaterial_beams(const UserTimeline& user, const auto& previous_grants
            !carries_rate(lost.beam, grants, previous_grants, displacement.min_rate_bps);
   };
   if (std::ranges::none_of(displacement.lost_beams, is_decisive)) return;
+  const Epoch epoch = displacement.epochs.start;
+  std::set<AccessNodeId> nodes;
+  for (const GrantRecord* grant : grants) nodes.insert(grant->access_node);
+  const bool has_free_link =
+      std::ssize(nodes) < user.admission.terms.get_link_limit(epoch, user.profile.terms);
   for (LostBeam& lost : displacement.lost_beams) {
-    lost.is_immaterial = !is_decisive(lost) && !carries_rate(lost.beam, previous_grants, grants,
-                                                             displacement.min_rate_bps);
+    const bool would_have_served =
+        (has_free_link || !is_evicted(user, lost.beam.node, epoch)) &&
+        carries_rate(lost.beam, previous_grants, grants, displacement.min_rate_bps);
+    lost.is_immaterial = !is_decisive(lost) && !would_have_served;
   }
 }
 
