@@ -69,8 +69,10 @@ Transport::Transport(const Network& network, UdpSocket socket, Options options)
   }
   if (defers_messages(address_.role)) socket_.open_deferred_socket();
   if (options.config.forwarder_port() != 0) {
-    socket_.set_forwarder(
-        {INADDR_LOOPBACK, static_cast<std::uint16_t>(options.config.forwarder_port())});
+    const Endpoint forwarder{INADDR_LOOPBACK,
+                             static_cast<std::uint16_t>(options.config.forwarder_port())};
+    socket_.set_forwarder(forwarder);
+    if (peer_socket_) forwarder_monitor_.emplace(forwarder, socket_.get_ipv4_address());
   }
 }
 
@@ -128,6 +130,11 @@ void Transport::dispatch_datagram(OutgoingDatagram datagram, Role receiver, Time
              !is_deferrable_datagram(datagram.bytes)) {
     departures_.push_item(arrival, std::move(datagram));
   } else if (peer_socket_ && receiver == address_.role) {
+    if (forwarder_monitor_ && datagram.destination.ipv4_address != socket_.get_ipv4_address() &&
+        !forwarder_monitor_->probe_forwarder(now)) {
+      ++counters_.unroutable;
+      return;
+    }
     peer_socket_->queue_datagram(std::move(datagram));
   } else {
     socket_.queue_datagram(std::move(datagram));

@@ -11,6 +11,7 @@
 #include "runtime/launcher/control_channel.hpp"
 #include "runtime/network/authenticator.hpp"
 #include "runtime/network/delay_queue.hpp"
+#include "runtime/network/forwarder_monitor.hpp"
 #include "runtime/network/udp_socket.hpp"
 #include "runtime/system/run_clock.hpp"
 
@@ -105,6 +106,9 @@ class Transport {
   /// Of a replica: sends from the same port to those of its role. Raft's messages so wait neither
   /// behind other output nor in the forwarders, and stay in order, from which Raft infers losses.
   std::optional<UdpSocket> peer_socket_;
+  /// Of a replica with a forwarder. Without that its machine is cut off, so the replica must not
+  /// keep or win the leadership through `peer_socket_`.
+  std::optional<ForwarderMonitor> forwarder_monitor_;
   /// Of a controller, whose event loop would spend a quarter of a burst in `sendmmsg`.
   std::optional<TaskThread> sender_thread_;
   std::optional<TaskThread> peer_sender_thread_;

@@ -64,6 +64,7 @@ class UdpSocket {
   void open_deferred_socket();
 
   int get_descriptor() const { return socket_.get(); }
+  std::uint32_t get_ipv4_address() const { return own_ipv4_address_; }
   /// Returns -1 without a second socket.
   int get_deferred_descriptor() const { return deferred_socket_.get(); }
 
