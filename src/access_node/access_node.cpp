@@ -255,6 +255,7 @@ class AccessNode final : public Node, public BeamInspector {
   }
 
   void handle_silence(TerminalHostId host, int epoch_count) {
+    if (epoch_count >= host_silence_epochs) shared_.unreachable_hosts.add_host(host);
     int& request_count = unanswered_map_counts_[host];
     request_count = shared_.links.get_placement().has_waiters() ? request_count + 1 : 0;
     if (request_count != max_unanswered_map_count &&
@@ -331,6 +332,7 @@ class AccessNode final : public Node, public BeamInspector {
     if (message.has_session_segment() && is_authorized(message.session_segment())) {
       const wire::SessionSegment& segment = message.session_segment();
       get_session(segment.region()).handle_segment(envelope, segment);
+      shared_.unreachable_hosts.probe_hosts(hosts_, self_.context.get_time());
       return true;
     }
     if (message.has_fence() && is_authorized(message.fence())) {
@@ -368,6 +370,7 @@ class AccessNode final : public Node, public BeamInspector {
     if (std::is_gt(order)) {
       announcer_.switch_instance(host);
       claims_.switch_instance(host);
+      shared_.unreachable_hosts.remove_host(host);
     }
     return std::is_gteq(order);
   }
@@ -427,6 +430,9 @@ class AccessNode final : public Node, public BeamInspector {
 
   bool handle_host_message(const Envelope& envelope, wire::Message& message) {
     const TerminalHostId host = get_host_id(envelope.source);
+    if ((message.has_time_response() || message.has_map_segment()) &&
+        envelope.source == hosts_.get_address(host))
+      shared_.unreachable_hosts.remove_host(host);
     // A standby has a clock too, but its responses show nothing about the terminals.
     if (message.has_time_response() && self_.network.has_standbys(host)) {
       handle_time_response(envelope, message);

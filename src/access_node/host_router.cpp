@@ -11,9 +11,8 @@ std::strong_ordering HostRouter::observe_assignment(TerminalHostId host, Assignm
 
 void HostRouter::send_message(TerminalHostId host, wire::Message& message) const {
   message.set_assignment(fence_.get_assignment(host));
-  self_.context.send_message(
-      {to_address(self_.id), get_assigned_address(host, message.assignment())},
-      message.SerializeAsString());
+  self_.context.send_message({to_address(self_.id), get_address(host)},
+                             message.SerializeAsString());
 }
 
 void HostRouter::query_standbys(TerminalHostId host) const {

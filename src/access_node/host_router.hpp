@@ -15,6 +15,9 @@ class HostRouter {
   /// Returns how `assignment` compares to the highest earlier one, and notifies the instance of
   /// whichever is lower. `assignment` must name an instance of `host`.
   std::strong_ordering observe_assignment(TerminalHostId host, Assignment assignment);
+  NodeAddress get_address(TerminalHostId host) const {
+    return get_assigned_address(host, fence_.get_assignment(host));
+  }
   /// Adds the assignment to `message`.
   void send_message(TerminalHostId host, wire::Message& message) const;
   /// Makes any other instance of `host` that serves under a higher assignment state it.

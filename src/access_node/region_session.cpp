@@ -285,6 +285,10 @@ void RegionSession::send_segment(wire::StreamSegment segment) {
   body.set_incarnation(self_.incarnation);
   body.set_draining(shared_.draining);
   body.set_timeout_extension_ms(route_.get_gateway_extension() / 1ms);
+  if (segment.sequence() == 0) {
+    for (const TerminalHostId host : shared_.unreachable_hosts.get_hosts())
+      body.add_unreachable_hosts(to_index(host));
+  }
   *body.mutable_segment() = std::move(segment);
   std::vector<ForeignLoad> loads = shared_.links.get_foreign_loads(region_);
   shared_.links.add_backhaul_loads(self_.network.get_beam_count(self_.id), loads);

@@ -5,6 +5,7 @@
 
 #include "access_node/leader_route.hpp"
 #include "access_node/link_table.hpp"
+#include "access_node/unreachable_hosts.hpp"
 #include "protocol/reliable_stream.hpp"
 
 namespace skylease::access_node {
@@ -25,6 +26,7 @@ struct SharedState {
   Duration lease_duration;
   LinkTable links;
   MessageCounters counters;
+  UnreachableHosts unreachable_hosts;
   /// While false, sessions send no segments, so that no leader moves users to this node.
   bool serving = false;
   /// The node serves by the time a plan can arrive. Sessions answer fences but acknowledge no plan,

@@ -121,6 +121,9 @@ void NodeSession::handle_segment(const wire::SessionSegment& message, GatewayId 
   if (state_.connected) {
     planner_.set_foreign_loads(node_, state_.foreign_loads);
     planner_.set_draining(node_, message.draining());
+    const auto& hosts = message.unreachable_hosts();
+    if (message.segment().sequence() == 0)
+      planner_.set_unreachable_hosts(node_, {hosts.data(), static_cast<std::size_t>(hosts.size())});
     confirm_passes();
   }
   if (state_.stream.owes_urgent_acknowledgement() &&

@@ -59,6 +59,8 @@ class CandidateFinder::Search {
 
  private:
   std::span<Candidate> get_candidates() const { return {begin_, end_}; }
+  /// Returns the candidates, of which those that miss the user's host count as unresponsive.
+  std::span<Candidate> finish_candidates();
   bool has_candidate(AccessNodeId node) const {
     return std::ranges::find(begin_, end_, node, &Candidate::node) != end_;
   }
@@ -94,6 +96,7 @@ class CandidateFinder::Search {
   Epoch epoch_;
   Candidate* begin_ = finder_.candidates_.data();
   Candidate* end_ = begin_;
+  bool has_unreachable_hosts_ = false;  ///< The node of a candidate has any.
 };
 
 std::span<Candidate> CandidateFinder::find_candidates(const UserState& user, SearchScope scope,
@@ -115,7 +118,7 @@ const Candidate* CandidateFinder::find_cell(const UserState& user, AccessNodeId 
 inline std::span<Candidate> CandidateFinder::Search::collect_candidates() {
   if (scope_ == SearchScope::linked_nodes) {
     for (const PlannedLink& link : user_.links) add_node(link.node, &link);
-    return get_candidates();
+    return finish_candidates();
   }
   if (scope_ == SearchScope::all_nodes &&
       SatelliteSampler::is_sampled(tile_, finder_.tunables_.load_limits)) {
@@ -125,7 +128,7 @@ inline std::span<Candidate> CandidateFinder::Search::collect_candidates() {
       add_pass(pass, find_link(user_.links, pass.node));
   }
   for (const AccessNodeId node : tile_.get_cells()) add_cell(node, find_link(user_.links, node));
-  return get_candidates();
+  return finish_candidates();
 }
 
 inline std::span<Candidate> CandidateFinder::Search::collect_faster_beams(float min_rate_bps) {
@@ -145,6 +148,20 @@ inline std::span<Candidate> CandidateFinder::Search::collect_faster_beams(float 
   }
   for (const AccessNodeId node : tile_.get_cells()) {
     if (is_faster(node, 0, max_cqi)) add_cell(node, find_link(user_.links, node));
+  }
+  return finish_candidates();
+}
+
+inline std::span<Candidate> CandidateFinder::Search::finish_candidates() {
+  if (!has_unreachable_hosts_) return get_candidates();
+  const auto is_unreachable = [&](const Candidate& candidate) {
+    return finder_.is_unreachable(user_, candidate.node);
+  };
+  // If no node reaches the host, it is down, and its successor should inherit usable links.
+  if (scope_ == SearchScope::linked_nodes ||
+      !std::ranges::all_of(get_candidates(), is_unreachable)) {
+    for (Candidate& candidate : get_candidates())
+      candidate.responsive &= !is_unreachable(candidate);
   }
   return get_candidates();
 }
@@ -282,6 +299,7 @@ CellRole CandidateFinder::Search::get_cell_role(AccessNodeId node, const Vec3& p
   candidate.margin_cqi =
       std::max<Cqi>(get_cqi(candidate.snr_db - finder_.tunables_.fade_margin_db), 1);
   candidate.responsive = node.status == NodeStatus::responsive;
+  has_unreachable_hosts_ |= !node.unreachable_hosts.empty();
   candidate.avoided |= user_.avoids_node(candidate.node, epoch_);
 
   const BeamLoad& beam = node.get_beam(candidate.beam);

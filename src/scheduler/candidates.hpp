@@ -95,6 +95,13 @@ class CandidateFinder {
   std::span<Candidate> find_faster_beams(const UserState& user, float min_rate_bps, Epoch epoch);
   /// Searches `node` alone. Returns null unless it is a connected ground cell that covers the user.
   const Candidate* find_cell(const UserState& user, AccessNodeId node, Epoch epoch);
+  /// True if `user` has no minimum and its host does not receive the maps of `node`. A minimum's
+  /// terminal keeps its floor until it has seen the replacement.
+  bool is_unreachable(const UserState& user, AccessNodeId node) const {
+    const std::vector<std::uint32_t>& hosts = nodes_[to_index(node)].unreachable_hosts;
+    return !hosts.empty() && !user.has_minimum() &&
+           std::ranges::count(hosts, to_index(network_.get_terminal_host(user.id))) > 0;
+  }
   SatelliteSampler& get_sampler() { return sampler_; }
 
  private:

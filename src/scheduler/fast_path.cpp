@@ -93,8 +93,8 @@ class FastPath::Attempt {
       const int draw_count = follows_setting ? std::max(replacement_draw_count >> count, 1) : 1;
       const auto node = path_.finder_.get_sampler().draw_standby(*user_.tile_table, draw_count);
       if (!node || count == max_standby_attempt_count) return false;
-      if (get_node(*node).status == NodeStatus::responsive && !find_option(*node) &&
-          !find_link(user_.links, *node) && !user_.avoids_node(*node, epoch_)) {
+      if (is_responsive(*node) && !find_option(*node) && !find_link(user_.links, *node) &&
+          !user_.avoids_node(*node, epoch_)) {
         add_option(*node, nullptr);
       }
     }
@@ -139,8 +139,11 @@ class FastPath::Attempt {
     return get_required_units(user_.demand_bps, option.cqi, get_node(option.node).bandwidth);
   }
   bool can_carry_traffic(const LinkOption& option) const {
-    return option.valid_epochs > max_handover_lead_epochs &&
-           get_node(option.node).status == NodeStatus::responsive;
+    return option.valid_epochs > max_handover_lead_epochs && is_responsive(option.node);
+  }
+  bool is_responsive(AccessNodeId node) const {
+    return get_node(node).status == NodeStatus::responsive &&
+           !path_.finder_.is_unreachable(user_, node);
   }
 
   LinkOption* find_option(AccessNodeId node) {

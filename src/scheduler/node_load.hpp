@@ -125,6 +125,8 @@ class NodeLoad {
   NodeStatus status = NodeStatus::disconnected;
   /// The access node is about to stop, so users leave it as they leave a setting satellite.
   bool draining = false;
+  /// The indexes of the terminal hosts that do not receive the node's maps.
+  std::vector<std::uint32_t> unreachable_hosts;
   Bandwidth bandwidth;  ///< Valid from the first `connect` on.
   /// The access node has applied every plan up to this pass.
   PassNumber confirmed_pass = 0;

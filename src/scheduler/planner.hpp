@@ -97,6 +97,8 @@ class Planner {
   void confirm_pass(AccessNodeId id, PassNumber pass);
   void set_responsive(AccessNodeId id, bool responsive);
   void set_draining(AccessNodeId id, bool draining);
+  /// Sets the indexes of the terminal hosts that do not receive the maps of access node `id`.
+  void set_unreachable_hosts(AccessNodeId id, std::span<const std::uint32_t> host_indexes);
   /// Call after an update of the network, before any other method.
   void handle_network_change();
   void set_foreign_loads(AccessNodeId id, std::span<const ForeignLoad> loads);
@@ -142,6 +144,7 @@ class Planner {
   void queue_urgent_user(UserIndex index);
   /// These two are in planner_settings.cpp.
   void queue_users_of_avoided_satellites();
+  void queue_unreachable_users();
   /// Raises the priority of users with `Priority::review` whose satellites set before their turn.
   void queue_expiring_reviews(std::size_t max_review_count);
   /// Queues the users whose backup floors are on a cell among `candidates`, which had no room.
@@ -209,6 +212,7 @@ class Planner {
   Epoch sweep_phase_ = 0;
   /// The users with links on these access nodes are planned again by the next pass.
   std::vector<AccessNodeId> changed_nodes_;
+  bool has_new_unreachable_hosts_ = false;
   std::vector<std::pair<AccessNodeId, UserLease>> unknown_leases_;
   bool keeps_unknown_leases_ = false;
   /// The tiles whose population is positive.

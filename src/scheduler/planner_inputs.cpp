@@ -10,6 +10,9 @@
 namespace skylease::scheduler {
 namespace {
 
+/// From a plan until its access node's report that the user's host is silent, with losses.
+constexpr Epoch unreachable_host_report_epochs = 2 * host_silence_epochs;
+
 constexpr int prefetch_batch_size = 64;
 
 bool changes_only_demand(const UserState& user, const TerminalReport& report) {
@@ -297,6 +300,14 @@ void Planner::set_draining(AccessNodeId id, bool draining) {
   if (!std::exchange(get_node(id).draining, draining) && draining) changed_nodes_.push_back(id);
 }
 
+void Planner::set_unreachable_hosts(AccessNodeId id, std::span<const std::uint32_t> host_indexes) {
+  std::vector<std::uint32_t>& hosts = get_node(id).unreachable_hosts;
+  if (std::ranges::any_of(host_indexes,
+                          [&](std::uint32_t host) { return std::ranges::count(hosts, host) == 0; }))
+    has_new_unreachable_hosts_ = true;
+  hosts.assign(host_indexes.begin(), host_indexes.end());
+}
+
 void Planner::set_foreign_loads(AccessNodeId id, std::span<const ForeignLoad> loads) {
   get_node(id).set_foreign_loads(loads);
 }
@@ -365,6 +376,7 @@ void Planner::begin_epoch(Epoch epoch) {
   }
   std::erase_if(needed_nodes_, [&](AccessNodeId node) { return !needs_node(node); });
   queue_users_of_avoided_satellites();
+  if (std::exchange(has_new_unreachable_hosts_, false)) queue_unreachable_users();
   for (const UserIndex index : link_expiries_.take_due_reviews(epoch))
     queue_user(index, Priority::link_expiry);
   const std::vector<UserIndex> due_users = reviews_.take_due_reviews(epoch);
@@ -466,6 +478,21 @@ void Planner::enter_tile(UserState& user, TileId tile) {
 
 void Planner::leave_tile(const UserState& user) {
   if (--user.tile_table->population == 0) tiles_.erase(user.tile);
+}
+
+// A terminal reports the loss of an older link, but cannot know that of a link without any map.
+void Planner::queue_unreachable_users() {
+  for (UserIndex index = 0; index < users_.size(); ++index) {
+    UserState& user = users_[index];
+    const auto is_unreachable = [&](const PlannedLink& link) {
+      return link.carries_traffic() && finder_.is_unreachable(user, link.node);
+    };
+    if (epoch_ < user.last_move_epoch + unreachable_host_report_epochs &&
+        std::ranges::any_of(user.links, is_unreachable)) {
+      user.underserved = true;
+      queue_urgent_user(index);
+    }
+  }
 }
 
 // Access nodes change rarely, so one scan is cheaper than keeping a list of users per node.

@@ -34,6 +34,7 @@ struct ScriptedLeader {
   wire::LeaseReport last_report;
   std::vector<UserLease> claim_reports;
   std::vector<ForeignLoad> foreign_loads;
+  std::vector<std::uint32_t> unreachable_hosts;
   std::vector<wire::Rejection> rejections;
 };
 

@@ -51,6 +51,26 @@ class GatewayPathTest : public AccessNodeTest {
   }
 };
 
+TEST_F(GatewayPathTest, HostIsReportedAsUnreachableUntilItAnswersAProbe) {
+  EXPECT_THAT(leader.unreachable_hosts, testing::IsEmpty());
+  radio_loss = 1;
+  run_with_leader(1600ms);
+  EXPECT_THAT(leader.unreachable_hosts, testing::ElementsAre(0));
+  send_plan(leader, {}, {0});
+  run_with_leader(5s);
+  messages.clear();
+  run_with_leader(1s);
+  EXPECT_THAT(leader.unreachable_hosts, testing::ElementsAre(0));
+  const NodeAddress host = to_address(TerminalHostId{0});
+  ASSERT_TRUE(std::ranges::any_of(select_messages(wire::Message::kTimeRequest),
+      [&](const ObservedMessage& probe) { return probe.envelope.destination == host; }));
+  wire::Message response;
+  response.mutable_time_response();
+  deliver_message(host, response);
+  run_with_leader(300ms);
+  EXPECT_THAT(leader.unreachable_hosts, testing::IsEmpty());
+}
+
 TEST_F(GatewayPathTest, SendsHelloThroughSeveralGatewaysWhenTheLeaderIsSilent) {
   run_for(449ms);
   EXPECT_TRUE(select_messages(wire::Message::kHello).empty());

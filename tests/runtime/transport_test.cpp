@@ -12,6 +12,7 @@
 #include "runtime/directories/cluster_directory.hpp"
 #include "runtime/launcher.pb.h"
 #include "runtime/test_cluster.hpp"
+#include "runtime/network/bundle_forwarder.hpp"
 #include "support/temporary_directory.hpp"
 #include "support/test_network.hpp"
 
@@ -108,6 +109,38 @@ TEST_F(TransportTest, OnlyMessagesBetweenReplicasBypassTheForwarder) {
   EXPECT_TRUE(has_input(sockets[peer], 10'000));
   EXPECT_TRUE(has_input(forwarder, 10'000));
   EXPECT_FALSE(has_input(sockets[gateway], 0));
+}
+
+TEST_F(TransportTest, ReplicaIsSilentWhileItsForwarderIsStopped) {
+  const NodeAddress peer{Role::controller, 1};
+  sockets[peer] = bind_udp_socket({INADDR_LOOPBACK + 1, 0});
+  endpoints[peer] = get_local_endpoint(sockets[peer]);
+  FileDescriptor forwarder_input = bind_udp_socket({INADDR_LOOPBACK, 0});
+  wire::ClusterConfig config = make_cluster_config("", {}, endpoints);
+  config.set_forwarder_port(get_local_endpoint(forwarder_input).port);
+  const std::array nodes{controller, peer};
+  Transport sender(network, UdpSocket(std::move(sockets[controller])),
+                   {{controller, derive_credential({1}, controller, nodes)}, config});
+  UdpSocket receiver(std::move(sockets[peer]));
+  Time now{};
+  const auto try_send_heartbeat = [&](Duration delay) {
+    const std::uint64_t drop_count = sender.get_counters().unroutable;
+    sender.send_message({controller, peer}, "heartbeat", now += delay);
+    sender.flush_output(now);
+    return sender.get_counters().unroutable == drop_count;
+  };
+  EXPECT_TRUE(try_send_heartbeat(0s));
+  EXPECT_TRUE(try_send_heartbeat(10s)) << "a pause of the replica is no evidence";
+  for (int count = 0; count < 5; ++count) try_send_heartbeat(100ms);
+  EXPECT_FALSE(try_send_heartbeat(100ms));
+  EXPECT_LE(receiver.receive_batch().size(), 5);
+
+  const BundleForwarder forwarder(std::move(forwarder_input), bind_udp_socket({INADDR_LOOPBACK, 0}),
+                                  [](Endpoint destination) { return BundleRoute{destination}; });
+  for (const Time end = now + 1000s; !try_send_heartbeat(100ms);) {
+    ASSERT_LT(now, end);
+    std::this_thread::sleep_for(1ms);
+  }
 }
 
 TEST_F(TransportTest, UplinkWaitsForLaterSessionMessages) {

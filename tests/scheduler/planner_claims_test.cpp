@@ -172,6 +172,44 @@ TEST_P(PlannerClaimsTest, KeepsAdoptedPartsWhileNoBeamHasRoomForTheWholeFloor) {
   EXPECT_GE(get_floor_rate_bps(0), min_rate_bps);
 }
 
+TEST_P(PlannerClaimsTest, BestEffortTrafficLeavesAndAvoidsNodesThatMissItsHost) {
+  constexpr std::uint32_t user_count = 50;
+  const auto list_traffic_nodes = [&] {
+    std::set<AccessNodeId> nodes;
+    for (const auto& [node, stored] : leases) {
+      for (const auto& [id, lease] : stored)
+        if (lease.cap_units > 0) nodes.insert(node);
+    }
+    return nodes;
+  };
+  for (std::uint32_t index = 0; index < user_count; ++index) add_user(index, 0, 2'000'000);
+  for (int count = 0; count < 12; ++count) run_epoch();
+  const AccessNodeId node = *list_traffic_nodes().begin();
+  const std::array<std::uint32_t, 1> host_indexes{0};
+  planner->set_unreachable_hosts(node, host_indexes);
+  for (int count = 0; count < 4; ++count) run_epoch();
+  for (std::uint32_t index = 0; index < user_count; ++index) {
+    add_user(user_count + index, 0, 2'000'000);
+    TerminalReport report = make_report(index, 2'000'000);
+    report.underserved = index % 2 == 0;
+    planner->apply_report(report, 2, {});
+    run_epoch();
+    ASSERT_FALSE(list_traffic_nodes().contains(node)) << index;
+    ASSERT_GT(get_cap_rate_bps(report), 0) << index;
+  }
+}
+
+TEST_P(PlannerClaimsTest, UserOfAHostThatNoNodeReachesIsStillPlanned) {
+  add_user(0, 0);
+  run_epoch();
+  const std::array<std::uint32_t, 1> host_indexes{0};
+  for (std::size_t index = 0; index < network.get_access_node_count(); ++index)
+    planner->set_unreachable_hosts(to_id<AccessNodeId>(index), host_indexes);
+  add_user(1, 0, 2'000'000);
+  run_epoch();
+  EXPECT_GT(get_cap_rate_bps(make_report(1)), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Policies, PlannerClaimsTest, testing::ValuesIn(get_policy_names()));
 
 }  // namespace

@@ -11,7 +11,7 @@ struct TransportCounters {
   std::uint64_t sent = 0;
   std::uint64_t sent_bytes = 0;      ///< Of UDP payload.
   std::uint64_t held = 0;            ///< Sent through the launcher, for a delay over 500 ms.
-  std::uint64_t unroutable = 0;      ///< Addressed to a node that is not in the run.
+  std::uint64_t unroutable = 0;      ///< To a node outside the run, or with a stopped forwarder.
   std::uint64_t send_errors = 0;     ///< Refused by the kernel.
   std::uint64_t received = 0;        ///< Read from the socket.
   std::uint64_t delivered = 0;       ///< Passed to the node.
