@@ -17,6 +17,7 @@
 #include "access_node/map_spread.hpp"
 #include "access_node/region_session.hpp"
 #include "access_node/schedule_log.hpp"
+#include "access_node/timeout_responder.hpp"
 #include "core/random.hpp"
 #include "core/timing.hpp"
 
@@ -176,8 +177,9 @@ class AccessNode final : public Node, public BeamInspector {
   bool has_work() const {
     return mode_ == Announcer::Mode::silent || !shared_.links.is_idle() ||
            self_.context.get_time() < search_expiry_ || !announcer_.is_idle() ||
-           !std::ranges::all_of(sessions_,
-                                [](const auto& entry) { return entry.second.is_idle(); });
+           !timeouts_.is_idle() || !std::ranges::all_of(sessions_, [](const auto& entry) {
+             return entry.second.is_idle();
+           });
   }
 
   void run_due_epochs() {
@@ -205,6 +207,7 @@ class AccessNode final : public Node, public BeamInspector {
     if (backhaul_) backhaul_->begin_epoch(epoch);
     update_mode();
     for (auto& [region, session] : sessions_) session.expire_leases();
+    timeouts_.send_due_answers();
     announcer_.visit_silences(std::bind_front(&AccessNode::handle_silence, this));
     groups_.reserve_units();
     const std::vector<GrantChange> changes =
@@ -272,6 +275,7 @@ class AccessNode final : public Node, public BeamInspector {
     status.time = clock_.get_time();
     for (const auto& [region, session] : sessions_) {
       if (session.may_grant_claims()) status.fenced_regions.push_back(region);
+      if (session.lacks_leader()) status.leaderless_regions.push_back(region);
     }
     return status;
   }
@@ -326,6 +330,10 @@ class AccessNode final : public Node, public BeamInspector {
   }
 
   bool handle_controller_message(const Envelope& envelope, wire::Message& message) {
+    if (!timeouts_.is_idle() && envelope.source.index < self_.network.controllers.size()) {
+      timeouts_.cancel_requests(
+          self_.network.get_controller(to_id<ControllerId>(envelope.source.index)).region);
+    }
     const auto is_authorized = [&](const auto& body) {
       return is_from_replica(self_.network, envelope, body.region());
     };
@@ -470,12 +478,15 @@ class AccessNode final : public Node, public BeamInspector {
     if (region_index >= self_.network.regions.size() || payload.size() > max_payload_bytes) {
       return false;
     }
+    timeouts_.add_requests(message.uplink());
     get_session(region_index).forward_uplink(std::move(payload), message.uplink());
     return true;
   }
 
   bool handle_claims(TerminalHostId host, const wire::ClaimRequest& request) {
     if (!claims_.handle_request(host, request, get_status())) return false;
+    for (const RegionId region : claims_.take_expired_token_regions())
+      get_session(to_index(region)).search_leader();
     for (const std::uint32_t region_index : request.regions()) {
       get_session(region_index).require_term();
       search_expiry_ = self_.context.get_time() + max_claim_age;
@@ -500,6 +511,7 @@ class AccessNode final : public Node, public BeamInspector {
   SharedState shared_;
   std::optional<BackhaulLimit> backhaul_;
   HostRouter hosts_{self_};
+  TimeoutResponder timeouts_{self_, hosts_};
   ClaimService claims_;
   GroupScheduler groups_;
   /// The maps that asked each host for a reply since its last message.

@@ -1,17 +1,23 @@
 #include "access_node/claim_service.hpp"
 
 #include <algorithm>
+#include <limits>
 
 #include "access_node/validation.hpp"
 #include "core/timing.hpp"
 #include "radio/link_budget.hpp"
 
 namespace skylease::access_node {
-namespace {}  // namespace
+namespace {
+
+/// Later than every admission. A user that was released meanwhile can so take only spare units.
+constexpr std::uint32_t expired_admission_epoch = std::numeric_limits<std::int32_t>::max();
+
+}  // namespace
 
 std::optional<Rank> ClaimService::authorize_claim(const Claim& claim,
                                                   std::span<const AdmissionToken> tokens,
-                                                  const NodeStatus& status) const {
+                                                  const NodeStatus& status) {
   if (claim.is_release()) return Rank{};
   if (std::ranges::count(status.fenced_regions, claim.region) == 0) return std::nullopt;
   if (claim.is_share()) {
@@ -20,8 +26,14 @@ std::optional<Rank> ClaimService::authorize_claim(const Claim& claim,
   }
   const auto token = std::ranges::find(tokens, claim.user, &AdmissionToken::user);
   if (token == tokens.end() ||
-      !is_token_valid(token_key_, *token, status.next_map_epoch, secondary_keys_)) {
+      !is_token_authentic(token_key_, *token, status.next_map_epoch, secondary_keys_)) {
     return std::nullopt;
+  }
+  // Only a leader renews tokens, so an expiry during its absence says nothing about the admission.
+  const bool has_expired = status.next_map_epoch >= token->expiry_epoch;
+  if (has_expired) {
+    expired_token_regions_.insert(claim.region);
+    if (std::ranges::count(status.leaderless_regions, claim.region) == 0) return std::nullopt;
   }
   const bool is_minimum = claim.is_minimum();
   const std::uint32_t max_units = is_minimum
@@ -29,8 +41,10 @@ std::optional<Rank> ClaimService::authorize_claim(const Claim& claim,
                                                            links_.get_floors().get_bandwidth())
                                       : 1;
   if (claim.floor.unit_count > max_units) return std::nullopt;
-  return Rank{is_minimum ? FloorKind::confirmed : FloorKind::first_unit, token->priority,
-              std::max(token->admission_epoch, claim.entry_epoch), claim.user};
+  const FloorKind kind = is_minimum ? FloorKind::confirmed : FloorKind::first_unit;
+  if (has_expired) return Rank{kind, 0, expired_admission_epoch, claim.user};
+  return Rank{kind, token->priority, std::max(token->admission_epoch, claim.entry_epoch),
+              claim.user};
 }
 
 bool ClaimService::handle_request(TerminalHostId host, const wire::ClaimRequest& request,

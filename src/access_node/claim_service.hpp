@@ -1,9 +1,11 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <deque>
 #include <functional>
 #include <map>
 #include <span>
+#include <utility>
 
 #include "access_node/host_router.hpp"
 #include "access_node/link_table.hpp"
@@ -20,8 +22,9 @@ class ClaimService {
     bool is_serving = false;  ///< Otherwise no reply is sent.
     bool is_draining = false;
     Epoch next_map_epoch = 0;
-    std::vector<RegionId> fenced_regions;  ///< See `RegionSession::may_grant_claims`.
-    Time time{};                           ///< In cluster time.
+    std::vector<RegionId> fenced_regions;      ///< See `RegionSession::may_grant_claims`.
+    Time time{};                               ///< In cluster time.
+    std::vector<RegionId> leaderless_regions;  ///< See `RegionSession::lacks_leader`.
   };
 
   ClaimService(const Identity& self, const HostRouter& router, const TokenKey& token_key,
@@ -36,6 +39,10 @@ class ClaimService {
   /// Returns false, and changes nothing, if `request` is malformed.
   bool handle_request(TerminalHostId host, const wire::ClaimRequest& request,
                       const NodeStatus& status);
+  /// Returns the regions of the claims with expired tokens since the last call.
+  boost::container::flat_set<RegionId> take_expired_token_regions() {
+    return std::exchange(expired_token_regions_, {});
+  }
   /// Discards the waiting requests of the previous instance of `host`.
   void switch_instance(TerminalHostId host) {
     std::erase_if(early_requests_, [host](const auto& entry) { return entry.first == host; });
@@ -50,13 +57,14 @@ class ClaimService {
   void send_notices(const NodeStatus& status);
   /// Returns nothing if the claim is not authorized.
   std::optional<Rank> authorize_claim(const Claim& claim, std::span<const AdmissionToken> tokens,
-                                      const NodeStatus& status) const;
+                                      const NodeStatus& status);
   void send_reply(TerminalHostId host, std::span<const ClaimResult> results, BeamMask beam_mask,
                   const NodeStatus& status);
 
   Identity self_;
   const HostRouter& router_;
   TokenKey token_key_;
+  boost::container::flat_set<RegionId> expired_token_regions_;
   std::vector<SecondaryTokenKey> secondary_keys_;
   LinkTable& links_;
   std::map<TerminalHostId, Time> request_times_;  ///< The highest of each host.

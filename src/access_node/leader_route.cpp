@@ -12,13 +12,15 @@ namespace {
 /// answers.
 constexpr std::size_t election_hello_count = 10;
 constexpr std::size_t prompt_hello_count = 2;
+/// A leader answers a Hello at once, so this spans the loss of one.
+constexpr Duration leader_search_timeout = hello_interval + 2 * max_round_trip;
 
 }  // namespace
 
 void LeaderRoute::set_leader(const Envelope& envelope) {
   if (leader_ != envelope.source) {
     // An election explains the silence. Only the paths of the fence show which gateways work.
-    hello_count_ = 0;
+    end_search();
     awaiting_receipt_since_.reset();
     detour_expiry_ = leader_ ? self_.context.get_time() + leader_detour_lifetime : Time::min();
     note_first_fence(envelope);
@@ -46,7 +48,7 @@ void LeaderRoute::note_gateway(GatewayId gateway) {
 void LeaderRoute::note_message(const Envelope& envelope) {
   if (envelope.source != leader_) return;
   note_gateway(*envelope.gateway);
-  hello_count_ = 0;
+  end_search();
   offer_expiries_.clear();
   unanswered_since_.reset();
   reply_overdue_ = false;
@@ -56,6 +58,21 @@ void LeaderRoute::note_overdue_reply(const Envelope& envelope) {
   if (envelope.source != leader_) return;
   reply_overdue_ = true;
   note_gateway(*envelope.gateway);
+}
+
+bool LeaderRoute::has_search_timed_out() const {
+  return hello_count_ >= prompt_hello_count &&
+         self_.context.get_time() >= first_hello_time_ + leader_search_timeout;
+}
+
+void LeaderRoute::end_search() {
+  if (has_search_timed_out()) last_absence_time_ = self_.context.get_time();
+  hello_count_ = 0;
+}
+
+bool LeaderRoute::lacks_leader() const {
+  return has_search_timed_out() ||
+         self_.context.get_time() - 2 * max_renewal_backoff < last_absence_time_;
 }
 
 void LeaderRoute::expect_reply() {
@@ -183,6 +200,7 @@ void LeaderRoute::send_hello(Term term, std::uint64_t session, bool has_claims) 
   hello.set_urgent(has_claims || now < urgency_expiry_);
   hello.set_session(session);
   std::erase_if(offer_expiries_, [&](const auto& entry) { return entry.second <= now; });
+  if (hello_count_ == 0) first_hello_time_ = now;
   const GatewayId gateway = paths_.get_gateway_for_attempt(hello_count_++);
   for (const ControllerId replica : self_.network.get_region(region_).replicas) {
     hello.set_awaits_offer(!offer_expiries_.contains(replica));

@@ -47,6 +47,10 @@ class LeaderRoute {
   void expire_uplinks();
   bool has_recent_uplink() const { return last_uplink_time_.has_value(); }
 
+  /// True while the search for a leader has had no result for `leader_search_timeout`, and for
+  /// the time that terminals then take to renew their tokens.
+  bool lacks_leader() const;
+
   /// Returns when the next Hello is due, or `infinite_time`.
   Time get_hello_time(bool has_leases) const;
   void send_hello(Term term, std::uint64_t session, bool has_claims);
@@ -64,6 +68,8 @@ class LeaderRoute {
   /// Returns how much later than usual an overloaded leader or gateway can reply.
   Duration get_timeout_extension() const;
   bool is_path_in_doubt() const;
+  bool has_search_timed_out() const;
+  void end_search();
   GatewayId select_gateway() const;
   /// Sends to the leader through the gateways other than `used_gateway`, each in turn.
   void send_copy(const std::string& payload, GatewayId used_gateway);
@@ -92,7 +98,9 @@ class LeaderRoute {
   Time urgency_expiry_ = Time::min();
   /// The time of the first uplink since the leader was last heard.
   std::optional<Time> unanswered_since_;
-  std::size_t hello_count_ = 0;  ///< Since the leader was last heard.
+  std::size_t hello_count_ = 0;           ///< Since the leader was last heard.
+  Time first_hello_time_{};               ///< Of those.
+  Time last_absence_time_ = Time::min();  ///< When a leader ended a search that had timed out.
   bool reply_overdue_ = false;
   Time next_hello_time_ = Time::min();
   std::map<ControllerId, Time> offer_expiries_;

@@ -56,6 +56,9 @@ class RegionSession {
   /// True with a term, and once `require_term` has had no result for `term_request_timeout`. Claims
   /// are then granted under term 0, because their authority is a token and no leader's plan.
   bool may_grant_claims() const;
+  void search_leader() { route_.expect_reply(); }
+  /// True if no terminal can have renewed its token through this node.
+  bool lacks_leader() const { return route_.lacks_leader(); }
   void send_heartbeat();
 
   /// Removes the region's leases and closes the session if no plan has renewed them in time.

@@ -39,19 +39,4 @@ Answer make_leader_answer(const LedgerEntry& entry, const TokenKey& key, Epoch e
   return answer;
 }
 
-Answer make_timeout_refusal(UserId user, std::uint32_t sequence, Random& random,
-                            std::uint32_t backoff_factor) {
-  const Duration max_delay =
-      std::min<Duration>(backoff_factor * max_timeout_retry_delay, max_overload_retry_delay);
-  const Duration min_delay =
-      std::min<Duration>(backoff_factor * min_timeout_retry_delay, max_delay);
-  const double delay_ms =
-      random.draw_uniform(1000 * to_seconds(min_delay), 1000 * to_seconds(max_delay));
-  return {.user = user,
-          .sequence = sequence,
-          .kind = AnswerKind::refused,
-          .reason = AdmissionReason::commit_timeout,
-          .retry_after_ms = static_cast<std::uint32_t>(delay_ms)};
-}
-
 }  // namespace skylease::controller

@@ -3,6 +3,7 @@
 
 #include "controller/ledger.hpp"
 #include "core/random.hpp"
+#include "protocol/answers.hpp"
 #include "protocol/token.hpp"
 
 namespace skylease::controller {
@@ -12,9 +13,5 @@ Answer make_ledger_answer(const LedgerEntry& entry, Random& random);
 /// Also signs a token. Only a leader may, because a follower can have missed a release.
 Answer make_leader_answer(const LedgerEntry& entry, const TokenKey& key, Epoch epoch,
                           Random& random);
-/// Returns a `commit_timeout`. It decides nothing: the terminal sends `sequence` again.
-/// `backoff_factor` lengthens the retry delay, up to `max_overload_retry_delay`.
-Answer make_timeout_refusal(UserId user, std::uint32_t sequence, Random& random,
-                            std::uint32_t backoff_factor = 1);
 
 }  // namespace skylease::controller

@@ -21,18 +21,8 @@ bool OverdueResponder::handle_uplink(AccessNodeId node, GatewayId gateway,
     if (const std::optional<Answer> answer = find_answer(request, leadership))
       answers.push_back(*answer);
   }
-  wire::Message message;
-  wire::Downlink& downlink = *message.mutable_downlink();
-  downlink.set_region(uplink.region());
-  downlink.set_terminal_host(uplink.terminal_host());
-  for (auto next = answers.begin(); next != answers.end();) {
-    for (std::size_t byte_count = 0; next != answers.end() && byte_count < row_budget_bytes;) {
-      byte_count += append_answer(downlink, *next++);
-    }
-    environment_.send_to_node(node, gateway, message);
-    downlink.clear_answers();
-    downlink.clear_tokens();
-  }
+  split_answers(environment_.region, host, answers,
+                [&](wire::Message& message) { environment_.send_to_node(node, gateway, message); });
   return true;
 }
 

@@ -43,13 +43,12 @@ AdmissionToken sign_token(const TokenKey& key, AdmissionToken token) {
   return token;
 }
 
-bool is_token_valid(const TokenKey& key, const AdmissionToken& token, Epoch epoch,
-                    std::span<const SecondaryTokenKey> secondary_keys) {
+bool is_token_authentic(const TokenKey& key, const AdmissionToken& token, Epoch epoch,
+                        std::span<const SecondaryTokenKey> secondary_keys) {
   const auto has_signed = [&](const SecondaryTokenKey& secondary) {
     return epoch < secondary.end_epoch && sign_token(secondary.key, token).tag == token.tag;
   };
-  return epoch < token.expiry_epoch && (sign_token(key, token).tag == token.tag ||
-                                        std::ranges::any_of(secondary_keys, has_signed));
+  return sign_token(key, token).tag == token.tag || std::ranges::any_of(secondary_keys, has_signed);
 }
 
 }  // namespace skylease

@@ -23,9 +23,14 @@ SKYLEASE_DECLARE_ROW_CODEC(AdmissionToken, 8);
 
 /// Returns `token` with the tag that `key` gives its other fields.
 AdmissionToken sign_token(const TokenKey& key, AdmissionToken token);
-/// Returns true if `token` was signed with `key` or one of `secondary_keys`, and neither the token
-/// nor that key has expired in `epoch`.
-bool is_token_valid(const TokenKey& key, const AdmissionToken& token, Epoch epoch,
-                    std::span<const SecondaryTokenKey> secondary_keys = {});
+/// Returns true if `token` was signed with `key`, or with one of `secondary_keys` that has not
+/// expired in `epoch`.
+bool is_token_authentic(const TokenKey& key, const AdmissionToken& token, Epoch epoch,
+                        std::span<const SecondaryTokenKey> secondary_keys = {});
+/// Returns true if `token` is authentic and has not expired in `epoch`.
+inline bool is_token_valid(const TokenKey& key, const AdmissionToken& token, Epoch epoch,
+                           std::span<const SecondaryTokenKey> secondary_keys = {}) {
+  return epoch < token.expiry_epoch && is_token_authentic(key, token, epoch, secondary_keys);
+}
 
 }  // namespace skylease

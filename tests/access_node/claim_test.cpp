@@ -70,6 +70,27 @@ TEST_F(ClaimTest, IsGrantedUnderTheNewTermAfterAFence) {
   EXPECT_EQ(hosts[0].maps.back().terms(0).term(), 2);
 }
 
+TEST_F(ClaimTest, ExpiredTokenGetsOnlySpareUnitsWhileNoLeaderAnswers) {
+  const Claim claim = make_claim(0, 6000, 6000);
+  AdmissionToken token = make_token(claim.user);
+  token.expiry_epoch = get_epoch(true_time);
+  token = sign_token(token_key, token);
+  expect_unauthorized(claim, token);
+  run_for(900ms);
+  expect_unauthorized(claim, sign_token(TokenKey{9}, token));
+  send_claim(claim, token);
+  EXPECT_THAT(take_results(), ElementsAre(IsResult(0, granted)));
+  run_for(300ms);
+  EXPECT_EQ(get_units(0), 6000);
+
+  // With a valid token, user 0 would outrank user 2.
+  Claim later_claim = make_claim(2, 6000, 6000);
+  later_claim.preemption_delay_epochs = 0;
+  send_claim(later_claim);
+  run_for(900ms);
+  EXPECT_EQ(get_units(2), 6000);
+}
+
 TEST_F(ClaimTest, FloorNeedsAValidTokenOfItsUser) {
   const Claim claim = make_claim(0, 30, 30);
   AdmissionToken token = make_token(claim.user);

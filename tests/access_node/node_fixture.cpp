@@ -119,7 +119,8 @@ void AccessNodeTest::receive_at_leader(ScriptedLeader& receiver, const wire::Mes
   receiver.incarnation = segment.incarnation();
   receiver.foreign_loads = decode_rows<ForeignLoad>(segment.foreign_loads()).value();
   if (segment.segment().sequence() == 0)
-    receiver.unreachable_hosts.assign(segment.unreachable_hosts().begin(), segment.unreachable_hosts().end());
+    receiver.unreachable_hosts.assign(segment.unreachable_hosts().begin(),
+                                      segment.unreachable_hosts().end());
   for (const std::string& payload : receiver.stream.receive_segment(segment.segment())) {
     ASSERT_TRUE(receiver.last_report.ParseFromString(payload));
     const auto rows = decode_rows<UserLease>(receiver.last_report.leases());

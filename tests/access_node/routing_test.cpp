@@ -62,7 +62,8 @@ TEST_F(GatewayPathTest, HostIsReportedAsUnreachableUntilItAnswersAProbe) {
   run_with_leader(1s);
   EXPECT_THAT(leader.unreachable_hosts, testing::ElementsAre(0));
   const NodeAddress host = to_address(TerminalHostId{0});
-  ASSERT_TRUE(std::ranges::any_of(select_messages(wire::Message::kTimeRequest),
+  ASSERT_TRUE(std::ranges::any_of(
+      select_messages(wire::Message::kTimeRequest),
       [&](const ObservedMessage& probe) { return probe.envelope.destination == host; }));
   wire::Message response;
   response.mutable_time_response();

@@ -161,13 +161,15 @@ TEST_F(RegistryOutageTest, KnownIssueSilentHostShowsRequestingAfterAdmitted) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_state(), "admitted"), "requesting");
 }
 
-TEST_F(RegistryOutageTest, KnownIssueMinimumEndsWithItsTokenWhileItsRegionIsDown) {
+TEST_F(RegistryOutageTest, MinimumOutlastsItsTokenWhileItsRegionIsDown) {
   const std::uint32_t user = admit_terminal(west);
   command_nodes(list_nodes(Role::controller), Operation::kill);
   run_for(token_lifetime / 2);
   ASSERT_EQ(get_terminal(user).state(), "admitted");
-  run_for(token_lifetime);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_terminal(user).state(), "admitted"), "suspended");
+  for (int count = 0; count < 60; ++count) {
+    run_for(token_lifetime / 60);
+    ASSERT_EQ(get_terminal(user).state(), "admitted") << count;
+  }
 }
 
 TEST_F(RegistryOutageTest, ReadsAreMarkedAsStale) {

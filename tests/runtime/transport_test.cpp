@@ -11,8 +11,8 @@
 #include "deployment/time_window.hpp"
 #include "runtime/directories/cluster_directory.hpp"
 #include "runtime/launcher.pb.h"
-#include "runtime/test_cluster.hpp"
 #include "runtime/network/bundle_forwarder.hpp"
+#include "runtime/test_cluster.hpp"
 #include "support/temporary_directory.hpp"
 #include "support/test_network.hpp"
 

@@ -1,10 +1,9 @@
-"""A request while no replica of its region runs. `check` excuses the wait as `no_quorum`."""
+"""A request gets an answer while its region has no quorum, or no replica at all."""
 
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from expected_failure import assert_promise, mark_known_issue
 from process_cluster import export_table
 
 SCENARIO = """
@@ -21,8 +20,7 @@ arrival_s = [4, 4]
 KILL = '[[faults]]\nat_s = 2\naction = "kill"\ntarget = "controller:0.{}"\n'
 
 
-@pytest.mark.parametrize("kill_count", [
-    2, pytest.param(3, marks=mark_known_issue("only replicas send commit_timeout", strict=True))])
+@pytest.mark.parametrize("kill_count", [2, 3])
 def test_request_is_answered(run_skylease: Callable, tmp_path: Path, kill_count: int) -> None:
     scenario_path = tmp_path / "scenario.toml"
     scenario_path.write_text(SCENARIO + "".join(map(KILL.format, range(kill_count))))
@@ -31,6 +29,4 @@ def test_request_is_answered(run_skylease: Callable, tmp_path: Path, kill_count:
     rows = export_table(run_skylease, output_directory, "admissions")
     assert rows[0]["event"] == "queued"
     deadline_ms = float(rows[0]["time_ms"]) + 5000
-    assert_promise(
-        any(row["event"] == "refused" and float(row["time_ms"]) <= deadline_ms for row in rows),
-        f"events: {sorted({row['event'] for row in rows})}")
+    assert any(row["event"] == "refused" and float(row["time_ms"]) <= deadline_ms for row in rows)
