@@ -1,9 +1,13 @@
-# A request gets no answer while no replica of its region runs (open)
+# A request got no answer while no replica of its region ran
 
 **Found by** an independent model tester. With all three replicas killed for 12 s, the answer took 12.3 s. With two killed it took 2.0 s. `check` excuses the wait as `no_quorum`.
 
-**Cause.** Only replicas send `commit_timeout`, in `OverdueResponder`.
+**Cause.** Only replicas sent `commit_timeout`, in `OverdueResponder`.
 
-**Untried.** An access node or the terminal could issue the timeout itself. That makes it a new sender of answers, whose refusal can cross an acknowledgement in flight.
+**Fix.** An access node sends it too, if it hears no replica of the region for 1 s after it has forwarded an overdue request. That answer decides nothing, so it may cross an acknowledgement, as a follower's can.
 
-**Test.** `known_issues/test_request_without_replicas.py`, an expected failure.
+**Rejected.** A timeout in the terminal is simpler, but `unanswered_request` could then never occur, whatever the cluster did.
+
+**Cost.** An access node keeps a bounded number of overdue batches for 1 s.
+
+**Test.** `test_request_without_replicas.py`.
