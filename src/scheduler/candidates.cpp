@@ -111,6 +111,15 @@ std::span<Candidate> CandidateFinder::find_faster_beams(const UserState& user, f
   return Search(*this, user, SearchScope::all_nodes, epoch).collect_faster_beams(min_rate_bps);
 }
 
+bool CandidateFinder::is_path_cut(const UserState& user, AccessNodeId node) const {
+  const std::uint32_t host_index = to_index(network_.get_terminal_host(user.id));
+  const auto misses_host = [&](AccessNodeId id) {
+    return std::ranges::count(nodes_[to_index(id)].unreachable_hosts, host_index) > 0;
+  };
+  return !user.has_minimum() && misses_host(node) &&
+         (user.links.empty() || !std::ranges::all_of(user.links, misses_host, &PlannedLink::node));
+}
+
 const Candidate* CandidateFinder::find_cell(const UserState& user, AccessNodeId node, Epoch epoch) {
   return Search(*this, user, SearchScope::linked_nodes, epoch).find_cell(node);
 }
@@ -277,7 +286,7 @@ void CandidateFinder::Search::add_cell(AccessNodeId node, const PlannedLink* lin
 CellRole CandidateFinder::Search::get_cell_role(AccessNodeId node, const Vec3& position) const {
   const std::span<const TilePass> passes = tile_.get_passes();  // Sorted by satellite.
   const bool has_two_satellites = !passes.empty() && passes.front().node != passes.back().node;
-  if (!user_.has_minimum() || user_.moving || has_two_satellites) return CellRole::none;
+  if (!user_.has_minimum() || has_two_satellites) return CellRole::none;
   const auto get_order = [&](AccessNodeId id) {
     return std::pair(get_length(finder_.network_.get_cell(id).position - position), id);
   };

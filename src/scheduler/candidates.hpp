@@ -95,17 +95,18 @@ class CandidateFinder {
   std::span<Candidate> find_faster_beams(const UserState& user, float min_rate_bps, Epoch epoch);
   /// Searches `node` alone. Returns null unless it is a connected ground cell that covers the user.
   const Candidate* find_cell(const UserState& user, AccessNodeId node, Epoch epoch);
-  /// True if `user` has no minimum and its host does not receive the maps of `node`. A minimum's
-  /// terminal keeps its floor until it has seen the replacement.
+  /// True if the path between `node` and the host of `user` is cut. A host that misses the maps of
+  /// all of the user's links is slow or down instead, which no move helps. False for a minimum,
+  /// whose terminal keeps its floor until it has seen the replacement.
   bool is_unreachable(const UserState& user, AccessNodeId node) const {
-    const std::vector<std::uint32_t>& hosts = nodes_[to_index(node)].unreachable_hosts;
-    return !hosts.empty() && !user.has_minimum() &&
-           std::ranges::count(hosts, to_index(network_.get_terminal_host(user.id))) > 0;
+    return !nodes_[to_index(node)].unreachable_hosts.empty() && is_path_cut(user, node);
   }
   SatelliteSampler& get_sampler() { return sampler_; }
 
  private:
   class Search;
+
+  bool is_path_cut(const UserState& user, AccessNodeId node) const;
 
   const Network& network_;
   const Tunables& tunables_;

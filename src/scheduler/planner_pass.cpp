@@ -162,7 +162,8 @@ int Planner::plan_with_allocator(UserIndex index) {
   // An access node can fail before its first map, so that the terminal never reports it as lost.
   for (const PlannedLink& link : user.links) {
     if (user.underserved && (link.carries_traffic() || user.links.size() == 1) &&
-        get_node(link.node).status == NodeStatus::unresponsive) {
+        (get_node(link.node).status == NodeStatus::unresponsive ||
+         finder_.is_unreachable(user, link.node))) {
       avoid_node(user, link.node);
     }
   }

@@ -1,6 +1,4 @@
 // Three cells in a row, without satellites. The middle cell is the backup of both others.
-#include <gtest/gtest-spi.h>
-
 #include "customers/minimum_cluster.hpp"
 
 namespace skylease {
@@ -76,8 +74,7 @@ TEST_P(BackupCellTest, MinimumsReturnToARestartedCell) {
   expect_restore_after_south_failure();
 }
 
-/// An expected failure: the planner returns only stationary users to their nearest cell.
-TEST_P(BackupCellTest, KnownIssueMovedMinimumsReturnToARestartedCell) {
+TEST_P(BackupCellTest, MovedMinimumsReturnToARestartedCell) {
   for (int index = 0; index < user_count; ++index)
     change_terminal(users[index], {make_move({60.0805, 10})});
   run_for(3s);
@@ -85,9 +82,7 @@ TEST_P(BackupCellTest, KnownIssueMovedMinimumsReturnToARestartedCell) {
   run_for(20s);
   kill_nodes(list_nodes(Role::controller));
   ASSERT_EQ(count_users("admitted"), 2 * user_count);
-  kill_nodes({south_cell});
-  run_for(restore_deadline);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_users("admitted"), 2 * user_count), "admitted");
+  expect_restore_after_south_failure();
 }
 
 INSTANTIATE_TEST_SUITE_P(MaxLinks, BackupCellTest, testing::Values(1, 3));
