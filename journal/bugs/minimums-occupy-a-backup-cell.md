@@ -12,9 +12,10 @@
 
 A return needs a leader, and takes up to about 17 s after a cell's restart. If the region loses its leader in that time and another cell fails, the latter's minimums stay suspended until
 there is a leader: about 156 of 180 in `test_cell_failure_without_leader_soon_after_a_cell_restart` of `known_issues/test_forecast_limits.py`. The earlier program admitted only 106 of those,
-and suspended about 9. A terminal with several links would have to return by itself; that was not tried. Moving users are still spread over their cells.
+and suspended about 9. A terminal with several links would have to return by itself; that was not tried.
 
 **Later findings** of an independent model tester. Minimums with `max_links = 1` carry all their demand on the nearest cell: 100 customers under two equal cells got 625 Mbit/s instead of 1,165.
-That cost stays, because a floor on the backup cell can suspend other minimums after a failure. Users that have ever moved do not return to a restarted cell; `BackupCellTest.KnownIssueMovedMinimumsReturnToARestartedCell` shows it.
+That cost stays, because a floor on the backup cell can suspend other minimums after a failure. Users that had ever moved did not return to a restarted cell, because the rule exempted them although the forecast charges their nearest cell too.
+The exemption is gone; the test is `BackupCellTest.MovedMinimumsReturnToARestartedCell`. Where only cells serve, a vehicle now changes its cell midway between two instead of at the edge.
 
 `known_issues/test_idle_second_cell.py` shows the lost throughput.

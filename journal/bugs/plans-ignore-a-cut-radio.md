@@ -7,7 +7,9 @@
 **Missing rule.** A node can serve a user only if it reaches both the leader and the user's host.
 
 **Fix.** An access node lists the hosts that have acknowledged no map for 1.2 s in its acknowledgements to leaders, and probes them until they answer. For their best-effort users, the planner treats it as unresponsive,
-and at once plans again those that it has just moved there. If no node in view reaches a host, the host is down, and plans continue as before. The same test has no gap of over 0.5 s.
+and at once plans again those that it has just moved there. If none of a user's links reaches its host, the host is slow or down, and plans continue as before. The same test has no gap of over 0.5 s.
+
+**Failed attempt.** The first version required every node in view to miss the host. A rising satellite has not noticed a slow host yet, so users moved there, and `CpuShortageTest` lost a link.
 
 **Limit.** A node learns of the cut only once it has a link of that host. Users that move there in its first 1.2 s lose their grant until their terminal claims, or the report arrives.
 
