@@ -32,7 +32,7 @@ The seed had 4,729 violations before, and 4 afterwards, together with other chan
 
 A user that lost a link is owed one unit within 2 s, also if its demand starts only then, and that unit preempts minimums. Spare capacity is every unit that no *minimum* needs.
 Six concurrent first units are therefore spare for a waiter of 64 kbit/s, and they occur in each of the 20 epochs after a large failure. `displaced_minimum` already accepts first units.
-Doing the same here would change the measure's definition, so it was not done. `known_failures/first_units_count_as_spare.toml` keeps the case.
+Doing the same here would change the measure's definition, so it was not done. [First units now take fewer epochs](bugs/first-units-keep-minimums-waiting.md).
 
 ## Other failures
 

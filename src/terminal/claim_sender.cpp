@@ -46,6 +46,12 @@ const Claim* ClaimState::find_claim(AccessNodeId node) const {
   return pending == claims.end() || pending->is_refused ? nullptr : &pending->claim;
 }
 
+bool ClaimState::has_first_unit_claim() const {
+  return std::ranges::any_of(claims, [](const PendingClaim& pending) {
+    return pending.claim.kind == ClaimKind::first_unit;
+  });
+}
+
 Floor ClaimState::get_held_floor(const Link& link) const {
   const Grant& grant = link.grant;
   const auto pending = std::ranges::find(claims, link.node, &PendingClaim::node);

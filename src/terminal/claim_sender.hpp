@@ -75,6 +75,7 @@ struct ClaimState {
 
   /// Returns null if no claim on `node` is in flight or granted.
   const Claim* find_claim(AccessNodeId node) const;
+  bool has_first_unit_claim() const;
   /// Returns the floor for the minimum that `link` has in the next map unless it is preempted.
   /// It differs from that of the last map by the claims that take effect at once.
   Floor get_held_floor(const Link& link) const;

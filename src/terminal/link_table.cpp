@@ -290,6 +290,15 @@ void LinkTable::drop_unusable_links(Terminal& terminal) {
   shrink_links(terminal.links);
 }
 
+void LinkTable::drop_silent_links(Terminal& terminal) {
+  for (Link& link : terminal.links) {
+    NodeState& node = nodes_.get_node(link.node);
+    if (!link.held || !node.is_serving() || !is_covered_by_recovery(terminal, node)) continue;
+    drop_link(terminal, link, LinkEndReason::map_timeout);
+    node.waiting_users.insert(terminal.user);
+  }
+}
+
 void LinkTable::drop_excess_links(Terminal& terminal) {
   while (std::ranges::count_if(terminal.links, &Link::held) > terminal.admission.terms.max_links) {
     Link& evicted = select_link_to_evict(terminal);
@@ -320,15 +329,16 @@ void LinkTable::recover_removed_links(NodeState& node) {
 
 void LinkTable::recover_waiting_users(AccessNodeId node_id) {
   NodeState& node = nodes_.get_node(node_id);
-  node.short_interruption_time = clock_.get_time();
   const auto recover_user = [&](Terminal& terminal) {
     const auto has_working_units = [&](const Link& link) {
       return link.held && link.has_units() && link.start_epoch <= clock_.get_current_epoch() &&
              classify_link(terminal, link) > LinkClass::failing_units;
     };
-    if (terminal.get_required_rate_bps() == 0 ||
-        std::ranges::any_of(terminal.links, has_working_units))
-      return;
+    if (std::ranges::any_of(terminal.links, has_working_units)) return;
+    // The interruption can have voided the only unit of a recent recovery.
+    if (terminal.get_required_rate_bps() == 0 &&
+        clock_.get_time() >= terminal.recovery_time + restore_deadline)
+      return recoveries_.add_idle_drop(terminal.user, node.contact_time);
     recoveries_.start_recovery(terminal);
     reviews_.request_review(terminal.user, Priority::urgent);
   };

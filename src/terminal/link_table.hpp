@@ -48,6 +48,9 @@ class LinkTable {
   void adopt_waiting_link(Terminal& terminal, AccessNodeId node);
   /// Ends the links whose node does not serve, whose signal is lost or whose user has released.
   void drop_unusable_links(Terminal& terminal);
+  /// Ends the kept links to silent nodes until those return. Such a link can drop again unnoticed,
+  /// so its timeout would need another recovery.
+  void drop_silent_links(Terminal& terminal);
   /// Ends the links above a lowered `max_links`. Those with units stay until the limit applies.
   void drop_excess_links(Terminal& terminal);
   /// Registers the links that the terminal could adopt now with their access nodes' next maps.

@@ -254,8 +254,12 @@ void MapReceiver::interrupt_service(Session& session, LinkEndReason reason) {
 void MapReceiver::end_kept_links(Session& session) {
   NodeState& node = nodes_.get_node(session.node);
   session.link_end_time = infinite_time;
-  node.interruption_time = clock_.get_time();
-  recoveries_.add_interrupted_users(node, /*is_delayed=*/true);
+  const bool has_sent_maps =
+      node.has_no_gateway && clock_.get_running_time() < session.last_map_time + map_timeout;
+  if (!has_sent_maps) {
+    node.interruption_time = clock_.get_time();
+    recoveries_.add_link_holders(session.node);
+  }
   drop_links(node);
 }
 
@@ -280,7 +284,7 @@ void MapReceiver::start_recoveries(Session& session) {
     if (!node.is_serving() && session.timeout_extended) return end_kept_links(session);
     if (!node.is_serving())
       session.link_end_time = clock_.get_time() + extended_map_timeout - map_timeout;
-    return recoveries_.add_interrupted_users(node, /*is_delayed=*/false);
+    return recoveries_.add_interrupted_users(node);
   }
   last_interruption_time_ = clock_.get_time();
   next_recovery_ = std::max(next_recovery_, clock_.get_time());
@@ -365,7 +369,10 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
   node.has_no_gateway = map.no_gateway();
   if (map.complete() && (map.no_gateway() || map.gateway_overdue()) && !congestion_.is_congested())
     links_.recover_removed_links(node);
-  if (map.was_interrupted() && !congestion_.is_congested())
+  // A later part can end the units that a user had during the interruption.
+  session.was_interrupted |= map.was_interrupted();
+  if (map.complete() && std::exchange(session.was_interrupted, false) &&
+      !congestion_.is_congested())
     links_.recover_waiting_users(session.node);
   if (map.no_gateway()) {
     ++session.unserved_epochs;

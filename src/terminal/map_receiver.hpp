@@ -68,6 +68,7 @@ class MapReceiver {
     bool timeout_extended = false;        ///< The node is silent, and its links are kept.
     bool expected_lateness = false;       ///< At the last usable map.
     Epoch unserved_epochs = 0;            ///< Since that map, as far as later maps prove it.
+    bool was_interrupted = false;         ///< By an earlier part of the present map.
     Time previous_silence_time = initial_time;
     /// The node does not serve, and the links that no review has ended are kept until then.
     Time link_end_time = infinite_time;

@@ -50,8 +50,7 @@ struct NodeState {
   Time interruption_time = initial_time;  ///< When the node last stopped serving.
   /// When the host noticed the last silence through which it kept the node's links.
   Time silence_time = initial_time;
-  Time return_time = initial_time;              ///< When such a silence last ended.
-  Time short_interruption_time = initial_time;  ///< When a map last said `was_interrupted`.
+  Time return_time = initial_time;  ///< When such a silence last ended.
   /// By the last map, the node served until then. Links that ended earlier did not drop.
   Time contact_time = initial_time;
   Time lateness_end = initial_time;

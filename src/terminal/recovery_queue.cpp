@@ -7,6 +7,17 @@
 #include "terminal/assessment.hpp"
 
 namespace skylease::terminal {
+namespace {
+
+/// Demand that begins after an idle drop gets its first unit at one of these times after the drop.
+/// Each epoch with first units counts against the deadline of all waiting minimums.
+constexpr Duration first_batch_delay = 900ms;
+constexpr Duration last_batch_delay = 1500ms;
+/// A later claim would miss the deadline of the drop.
+constexpr Duration max_idle_drop_age = restore_deadline - 2 * share_claim_timeout;
+static_assert(last_batch_delay + max_claim_latency < restore_deadline);
+
+}  // namespace
 
 static_assert(2 * turn_timeout <= recovery_sweep_duration);
 
@@ -15,8 +26,15 @@ bool RecoveryQueue::starts_mass_recovery(const NodeState& node) {
   return is_mass_recovery();
 }
 
-void RecoveryQueue::add_interrupted_users(const NodeState& node, bool is_delayed) {
-  for (const UserId user : node.users) defer_recovery(user, Deferral::definite, is_delayed);
+void RecoveryQueue::add_interrupted_users(const NodeState& node) {
+  for (const UserId user : node.users) defer_recovery(user, Deferral::definite);
+}
+
+void RecoveryQueue::add_link_holders(AccessNodeId node) {
+  terminals_.visit_terminals(nodes_.get_node(node).users, [&](const Terminal& terminal) {
+    if (const Link* link = terminal.find_link(node); link && link->held)
+      defer_recovery(terminal.user, Deferral::definite, /*is_delayed=*/true);
+  });
 }
 
 void RecoveryQueue::add_users(NodeState& node, bool is_delayed) {
@@ -161,6 +179,10 @@ void RecoveryQueue::advance_cursor() {
 }
 
 void RecoveryQueue::start_recoveries() {
+  if (clock_.get_time() >= idle_drop_expiry_) {
+    idle_drops_ = decltype(idle_drops_)();
+    idle_drop_expiry_ = infinite_time;
+  }
   advance_cursor();
   turns_.handle_timer();
 }
@@ -186,9 +208,12 @@ void RecoveryQueue::handle_link_end(Terminal& terminal, const Link& link, LinkEn
   // Nodes that fell silent together also time out together.
   const NodeState& node = nodes_.get_node(link.node);
   // Behind a backlog, a recovery can precede the review that ends the link of the failed node.
-  if (!node.is_serving() && reason == node.end_reason &&
-      node.interruption_time >= node.failure_time && link.start < node.interruption_time &&
-      node.interruption_time < terminal.recovery_time) {
+  const bool follows_recovery = !node.is_serving() && reason == node.end_reason &&
+                                node.interruption_time >= node.failure_time &&
+                                link.start < node.interruption_time &&
+                                node.interruption_time < terminal.recovery_time;
+  if (follows_recovery || (reason == LinkEndReason::map_timeout && node.is_serving() &&
+                           is_covered_by_recovery(terminal, node))) {
     add_lost_node(terminal, link.node);
     terminal.mark_changed(Priority::urgent);
     ++lost_link_count_;
@@ -288,18 +313,30 @@ void RecoveryQueue::report_silent_links(Terminal& terminal) {
   }
 }
 
+void RecoveryQueue::add_idle_drop(UserId user, Time time) {
+  IdleDrops& drops = idle_drops_[user];
+  if (clock_.get_time() >= drops.expiry) drops.first_time = time;
+  drops.expiry = std::max(drops.expiry, time + max_idle_drop_age);
+  idle_drop_expiry_ = clock_.get_time() + max_idle_drop_age;
+}
+
 void RecoveryQueue::recover_overdue_links(Terminal& terminal) {
-  for (const Link& link : terminal.links) {
+  const auto is_overdue = [&](const Link& link) {
     const NodeState& node = nodes_.get_node(link.node);
-    const bool is_overdue = node.map_overdue && terminal.recovery_time < node.alert_time &&
-                            !congestion_.expects_lateness(node);
-    const Time interruption_time = node.short_interruption_time;
-    const bool was_interrupted = terminal.recovery_time < interruption_time &&
-                                 interruption_time <= terminal.demand_change_time &&
-                                 clock_.get_time() < interruption_time + restore_deadline;
-    if (link.held && !terminal.recovery_epoch && (is_overdue || was_interrupted))
-      start_recovery(terminal);
-  }
+    return link.held && node.map_overdue && terminal.recovery_time < node.alert_time &&
+           !congestion_.expects_lateness(node);
+  };
+  if (!terminal.recovery_epoch && std::ranges::any_of(terminal.links, is_overdue))
+    start_recovery(terminal);
+  const auto entry = idle_drops_.find(terminal.user);
+  if (entry == idle_drops_.end()) return;
+  const IdleDrops drops = entry->second;
+  idle_drops_.erase(entry);
+  if (terminal.recovery_epoch || clock_.get_time() >= drops.expiry) return;
+  start_recovery(terminal);
+  const bool is_early = clock_.get_time() + first_unit_delay < drops.first_time + first_batch_delay;
+  terminal.first_unit_wait_start = drops.first_time - first_unit_preemption_delay +
+                                   (is_early ? first_batch_delay : last_batch_delay);
 }
 
 void RecoveryQueue::recover_interrupted_links(Terminal& terminal) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
 #include "core/token_bucket.hpp"
@@ -8,6 +9,12 @@
 #include "terminal/turn_queue.hpp"
 
 namespace skylease::terminal {
+
+/// True if `node` is silent with kept links, and the terminal awaits the grant of a later recovery.
+inline bool is_covered_by_recovery(const Terminal& terminal, const NodeState& node) {
+  return node.silence_time > node.return_time && terminal.recovery_time >= node.silence_time &&
+         terminal.recovery_epoch && !terminal.had_recovery_grant;
+}
 
 /// Starts the recovery of each terminal that has lost a link: at once, or deferred for as long as
 /// its deadline allows.
@@ -40,8 +47,9 @@ class RecoveryQueue final : private TurnQueue::Owner {
   /// Returns true if the users of the failed `node` are too many for individual recoveries.
   bool starts_mass_recovery(const NodeState& node);
   /// Recovers the users of `node`, which has stopped serving, without a review of the idle ones.
-  /// With `is_delayed`, their first turns are requested after `turn_timeout`.
-  void add_interrupted_users(const NodeState& node, bool is_delayed);
+  void add_interrupted_users(const NodeState& node);
+  /// The same for those that still hold their link, with the first turns after `turn_timeout`.
+  void add_link_holders(AccessNodeId node);
   /// Recovers the users that keep their links to the silent `node`. Those with units on it do not
   /// wait for the cursor. `is_delayed` leaves a late node the time to cancel the recoveries.
   void add_users(NodeState& node, bool is_delayed);
@@ -68,8 +76,10 @@ class RecoveryQueue final : private TurnQueue::Owner {
   bool request_recovery(Terminal& terminal);
   /// Starts a recovery if a held link's node or signal failed and returned since the last call.
   void recover_interrupted_links(Terminal& terminal);
+  /// Notes that a link of the idle `user` was briefly interrupted, from `time` at the earliest.
+  void add_idle_drop(UserId user, Time time);
   /// Starts a recovery of a terminal that waits for units, if a held link's map is overdue, or
-  /// its demand began soon after a short interruption of that link.
+  /// its demand began before the deadline of an idle drop.
   void recover_overdue_links(Terminal& terminal);
   std::uint64_t get_lost_link_count() const { return lost_link_count_; }
 
@@ -83,6 +93,12 @@ class RecoveryQueue final : private TurnQueue::Owner {
   struct UserState {
     Deferral deferral = Deferral::none;
     bool is_due = false;  ///< The cursor has passed while the terminal waited for a turn.
+  };
+
+  /// The short interruptions of an idle user's links, whose deadlines overlap.
+  struct IdleDrops {
+    Time first_time{};
+    Time expiry = initial_time;
   };
 
   bool needs_turn(Terminal& terminal) override;
@@ -119,7 +135,9 @@ class RecoveryQueue final : private TurnQueue::Owner {
   const CongestionMonitor& congestion_;
   TurnQueue turns_;
   std::vector<UserState> states_;
-  std::size_t deferral_count_ = 0;  ///< Of the elements of `states_` that have a deferral.
+  boost::unordered_flat_map<UserId, IdleDrops> idle_drops_;
+  Time idle_drop_expiry_ = infinite_time;  ///< Of all of `idle_drops_`.
+  std::size_t deferral_count_ = 0;         ///< Of the elements of `states_` that have a deferral.
   std::uint64_t lost_link_count_ = 0;
   std::uint32_t cursor_index_ = 0;
   Time cursor_time_ = infinite_time;  ///< Of its last advance. Infinite while nothing is deferred.

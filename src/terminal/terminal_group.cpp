@@ -335,6 +335,9 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
       make_service_review(radio_, terminal, assessment, clock_.get_current_epoch()));
   floors_.review_floors(terminal);
   shares_.review_shares(terminal, assessment);
+  // A second first unit for the same failure would preempt minimums again.
+  if (terminal.recovery_epoch && claims_.update_state(terminal).has_first_unit_claim())
+    links_.drop_silent_links(terminal);
   uplink_.schedule_transmission(terminal);
   reviews_.update_class(terminal);
   if (review_observer_) review_observer_(terminal);

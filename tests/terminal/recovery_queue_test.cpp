@@ -112,6 +112,39 @@ TEST_F(RecoveryQueueTest, TurnsServeTheUsersOfOneFailedNodeAheadOfLateReviews) {
   for (const UserId id : served_users) ASSERT_FALSE(group.get_terminal(id).recovery_epoch);
 }
 
+TEST_F(RecoveryQueueTest, NodeThatKeepsAnnouncingItsCutCausesOneRecovery) {
+  radio.valid_epochs = 100;
+  MapContent map;
+  for (std::uint32_t index = 0; index < idle_user_count; index += node_count)
+    map.grants.emplace_back().user = UserId{index};
+  send_map(1, 3, map);
+  renew_links({0, 2, 3}, 3, 3);
+  renew_links(all_nodes, 4, 5);
+  for (Epoch epoch = 6; epoch <= 30; ++epoch) {
+    send_turns(epoch, 0ms, 0);
+    send_map(0, epoch, {.no_gateway = true});
+  }
+  EXPECT_EQ(list_users_with_turns().size(), map.grants.size());
+  EXPECT_EQ(std::ranges::count_if(context.grants,
+                                  [](const GrantRecord& row) { return row.version > 15; }),
+            0);
+}
+
+TEST_F(RecoveryQueueTest, FirstUnitEndsTheLinkToASilentNode) {
+  rooms[1] = make_room(1);
+  group.set_demand(user, 1'000'000);
+  renew_links({1}, 6, 6);
+  const auto has_claim = [&](ClaimKind kind) {
+    return std::ranges::any_of(claims, [&](const auto& claim) {
+      return claim.row.user == user && claim.row.kind == kind;
+    });
+  };
+  send_map(1, 7, {{{.user = user, .cqi = granted_cqi, .origin = GrantOrigin::restore}}});
+  renew_links({1}, 8, 12);
+  ASSERT_TRUE(has_claim(ClaimKind::first_unit));
+  EXPECT_FALSE(group.get_terminal(user).find_link(AccessNodeId{0})->held);
+}
+
 TEST_F(RecoveryQueueTest, IdleUsersKeepTheirLinksToOneLateNode) {
   radio.valid_epochs = 100;
   renew_links(all_nodes, 3, 5);
