@@ -91,6 +91,8 @@ def run_cluster(arguments: argparse.Namespace) -> None:
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE,
                           text=True) as launcher:
         for line in launcher.stderr:
+            # The first line precedes time 0. A restarted node inherits the CPUs of the launcher.
+            set_affinities(launcher.pid, role_cpus)
             if not line.startswith("["):
                 continue
             print(line, end="", flush=True)
@@ -99,8 +101,7 @@ def run_cluster(arguments: argparse.Namespace) -> None:
                                 read_own_seconds(launcher.pid)))
             if samples[-1][0] - samples[0][0] >= arguments.release_s:
                 role_cpus = dict.fromkeys(ROLES, set(AVAILABLE_CPUS))
-            # A restarted node inherits the CPUs of the launcher, so each line confines again.
-            set_affinities(launcher.pid, role_cpus)
+                set_affinities(launcher.pid, role_cpus)
     elapsed_s, busy_s, own_s = (last - first for first, last in zip(samples[0], samples[-1]))
     print(f"cores: cluster {own_s / elapsed_s:.2f}, other {(busy_s - own_s) / elapsed_s:.2f},"
           f" available {len(all_cpus)}")
