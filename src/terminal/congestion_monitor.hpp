@@ -15,7 +15,8 @@ class CongestionMonitor {
   /// Sums over the links of all complete maps.
   struct MapTotals {
     std::int64_t link_count = 0;
-    Duration delay{};
+    std::int64_t late_link_count = 0;  ///< Of maps that were applied after their epoch's start.
+    Duration node_delay{};
   };
 
   CongestionMonitor(const HostClock& clock, const LoadLimits& limits)
@@ -27,13 +28,17 @@ class CongestionMonitor {
   /// A map or the host's timer was late.
   void note_lateness() { lateness_end_ = clock_.get_time() + lateness_duration; }
 
-  /// A map has arrived `delay` after `node` was due to send it. Only the excess over the node's
-  /// shortest recent delay counts, because that contains the flight and the error of its clock.
-  void add_map_delay(NodeState& node, Duration delay) {
-    node.min_map_delay = std::min(node.min_map_delay + min_delay_increase_per_map, delay);
+  /// `node` began the map of `epoch` at `sent`, `timer_delay` after it was due. Of its transit,
+  /// only the excess over the shortest recent one counts, which has the flight and the clocks'
+  /// error.
+  void add_map_delay(NodeState& node, Epoch epoch, Time sent, Duration timer_delay) {
+    const Duration transit = clock_.get_input_time() - sent;
+    node.min_map_transit = std::min(node.min_map_transit + min_transit_increase_per_map, transit);
     const std::int64_t link_count = std::ssize(node.users);
     map_totals_.link_count += link_count;
-    map_totals_.delay += std::min(delay - node.min_map_delay, max_counted_map_delay) * link_count;
+    if (clock_.get_time() > get_epoch_start(epoch)) map_totals_.late_link_count += link_count;
+    map_totals_.node_delay +=
+        std::min(timer_delay + transit - node.min_map_transit, max_counted_map_delay) * link_count;
   }
   const MapTotals& get_map_totals() const { return map_totals_; }
   /// Counts a complete map. It is not punctual if it came late, or followed a skipped epoch.
@@ -84,7 +89,7 @@ class CongestionMonitor {
   static constexpr std::size_t saturated_lapse_count = 4;
   static constexpr Epoch saturation_epochs = 30;
 
-  static constexpr Duration min_delay_increase_per_map = 100us;
+  static constexpr Duration min_transit_increase_per_map = 500us;
   /// Keeps the pause of one node from dominating a mean.
   static constexpr Duration max_counted_map_delay = 150ms;
 

@@ -94,8 +94,8 @@ bool MapReceiver::handle_segment(AccessNodeId node, const wire::MapSegment& segm
   if (segment.has_lead_ms()) {
     const Time sent = get_epoch_start(part->map.epoch()) - segment.lead_ms() * 1ms;
     if (part->map.complete()) {
-      congestion_.add_map_delay(nodes_.get_node(node),
-                                clock_.get_time() - sent + segment.delay_ms() * 1ms);
+      congestion_.add_map_delay(nodes_.get_node(node), part->map.epoch(), sent,
+                                segment.delay_ms() * 1ms);
     }
     session.max_delay = std::max(session.max_delay, clock_.get_time() - sent);
     nodes_.get_node(node).map_advance =

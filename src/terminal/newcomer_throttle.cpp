@@ -29,21 +29,39 @@ constexpr std::size_t epochs_per_window = 3;
 /// A minimum's decision takes about this many times longer. It counts as a best-effort request
 /// for the first part of that time, so that a burst of minimums opens the window as fast.
 constexpr std::size_t minimum_duration_factor = 4;
-/// A host with up to this multiple of `min_throttled_user_count` users needs about 1% of a core.
-/// Other programs cause its delays, so they do not reduce its windows.
-constexpr std::int64_t small_host_factor = 16;
+/// In a cluster with up to this multiple of `min_throttled_user_count` users, they need about 1% of
+/// a core. Other programs cause its delays, so they do not reduce its windows.
+constexpr std::int64_t small_cluster_factor = 16;
 /// A class is stalled while this many of its requests are undecided for this long.
 constexpr std::ptrdiff_t min_stalled_count = 16;
 constexpr Duration min_stalled_age = 2500ms;
+/// A working region decides the requests of a limiting window at most this far apart.
+constexpr Duration max_decision_gap = 1s;
 constexpr double min_logged_overload = 0.4;
+/// Smaller hosts share the window of one host with this many users, because they all start
+/// before any of them has measured a delay.
+constexpr std::uint32_t users_per_initial_window = 50'000;
 constexpr Duration log_interval = 2s;
 
 }  // namespace
 
+bool NewcomerThrottle::is_small_cluster() const {
+  return std::int64_t{network_.user_count} <=
+         small_cluster_factor * limits_.min_throttled_user_count;
+}
+
+int NewcomerThrottle::compute_initial_window() const {
+  const int limit = limits_.initial_request_window;
+  if (is_small_cluster()) return limit;
+  const std::int64_t sharing_count = std::min(network_.user_count, users_per_initial_window);
+  const std::int64_t own_count = terminals_.get_users().user_count;
+  return static_cast<int>(std::min<std::int64_t>(1 + limit * own_count / sharing_count, limit));
+}
+
 NewcomerThrottle::RegionState& NewcomerThrottle::get_region(RegionId region) {
   auto entry = regions_.find(region);
   if (entry == regions_.end()) {
-    const RequestWindow window(limits_.initial_request_window);
+    const RequestWindow window(compute_initial_window());
     entry = regions_.emplace(region, RegionState{window}).first;
   }
   return entry->second;
@@ -57,6 +75,13 @@ bool NewcomerThrottle::has_room(const RegionState& region, RequestClass request_
   // Minimums can wait for the registry for any time, so each class has its own slots.
   return region.undecided[request_class].size() <
          size * (request_class == minimum ? minimum_duration_factor : 1);
+}
+
+bool NewcomerThrottle::has_spare_capacity(const RegionState& region,
+                                          RequestClass request_class) const {
+  return region.window.is_in_slow_start() && !region.is_stalled[request_class] &&
+
+         clock_.get_time() <= region.last_decision_times[request_class] + max_decision_gap;
 }
 
 bool NewcomerThrottle::try_permit_request(Terminal& terminal) {
@@ -98,7 +123,9 @@ void NewcomerThrottle::process_queue(RegionState& region, RequestClass request_c
     // A request that has expired during a stall of this host would miss its deadline if sent.
     const Duration wait = clock_.get_time() - queue.front().time;
     const bool is_permitted =
-        wait < max_queue_wait + epoch_duration && has_room(region, request_class);
+        wait < max_queue_wait + epoch_duration &&
+        (has_room(region, request_class) ||
+         (wait >= max_queue_wait && has_spare_capacity(region, request_class)));
     if (!is_permitted && wait < max_wait) return;
     Terminal& terminal = terminals_.get_terminal(queue.front().user);
     if (terminal.admission.queue_stage != QueueStage::queued) continue;
@@ -115,28 +142,34 @@ void NewcomerThrottle::process_queue(RegionState& region, RequestClass request_c
   }
 }
 
-std::size_t NewcomerThrottle::remove_decided_requests(std::vector<Entry>& entries) {
-  return std::erase_if(entries, [&](const Entry& entry) {
+std::size_t NewcomerThrottle::remove_decided_requests(RegionState& region,
+                                                      RequestClass request_class) {
+  return std::erase_if(region.undecided[request_class], [&](const Entry& entry) {
     const AdmissionState& admission = terminals_.get_terminal(entry.user).admission;
     if (admission.queue_stage == QueueStage::permitted)
       return clock_.get_time() > entry.time + max_unsent_age;
+    if (admission.phase == Phase::admitted || admission.phase == Phase::refused)
+      region.last_decision_times[request_class] = clock_.get_time();
     return admission.phase != Phase::requesting || !admission.is_bound ||
            clock_.get_time() > admission.last_transmission + max_transmission_gap;
   });
 }
 
-void NewcomerThrottle::update_window(RegionState& region, double overload) {
+void NewcomerThrottle::update_window(RegionState& region, double overload, bool has_receipt) {
   const auto has_reached_decision_age = [&](const Entry& entry) {
     return get_epoch(get_next_uplink_instant(entry.time)) + Epoch{epochs_per_window} ==
            get_epoch(next_update_time_);
   };
-  remove_decided_requests(region.undecided[minimum]);
-  const std::size_t decided_count =
-      remove_decided_requests(region.undecided[best_effort]) +
-      std::ranges::count_if(region.undecided[minimum], has_reached_decision_age);
+  std::size_t decided_count = 0;
   bool is_limiting = false;
   for (const RequestClass request_class : {minimum, best_effort}) {
+    const std::size_t removed_count = remove_decided_requests(region, request_class);
     const std::vector<Entry>& entries = region.undecided[request_class];
+    if (request_class == best_effort) {
+      decided_count += removed_count;
+    } else if (has_receipt) {
+      decided_count += std::ranges::count_if(entries, has_reached_decision_age);
+    }
     region.is_stalled[request_class] =
         std::ssize(entries) >= min_stalled_count &&
         clock_.get_time() >= entries[min_stalled_count - 1].time + min_stalled_age;
@@ -156,11 +189,11 @@ NewcomerThrottle::Decisions NewcomerThrottle::handle_timer() {
       return !terminal.is_active() || terminal.admission.phase == Phase::refused;
     });
   }
-  const bool is_small_host = std::int64_t{terminals_.get_users().user_count} <=
-                             small_host_factor * limits_.min_throttled_user_count;
   for (auto& [id, region] : regions_) {
+    const bool has_receipt = region.meter.has_receipt();
     const double region_overload = region.meter.take_sample(admissions_.get_leader_backlog(id));
-    update_window(region, is_small_host ? 0 : std::max(host_overload, region_overload));
+    update_window(region, is_small_cluster() ? 0 : std::max(host_overload, region_overload),
+                  has_receipt);
     region.epoch_permit_count = 0;
     process_queue(region, minimum, decisions);
     process_queue(region, best_effort, decisions);

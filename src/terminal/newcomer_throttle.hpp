@@ -14,7 +14,8 @@
 namespace skylease::terminal {
 
 /// Queues the requests of newcomers until their region's `RequestWindow` has room, minimums first.
-/// One that finds none in time is refused with `overloaded`, which costs no message and no commit.
+/// One that finds none in time is refused with `overloaded`, which costs no message and no commit,
+/// unless only the window's slow start has delayed it.
 /// See journal/newcomer-throttle.md.
 class NewcomerThrottle {
  public:
@@ -24,9 +25,11 @@ class NewcomerThrottle {
     std::vector<UserId> refused_users;
   };
 
-  NewcomerThrottle(const HostClock& clock, TerminalTable& terminals, const ReviewQueue& reviews,
-                   const CongestionMonitor& congestion, AdmissionClient& admissions)
-      : clock_(clock),
+  NewcomerThrottle(const Network& network, const HostClock& clock, TerminalTable& terminals,
+                   const ReviewQueue& reviews, const CongestionMonitor& congestion,
+                   AdmissionClient& admissions)
+      : network_(network),
+        clock_(clock),
         terminals_(terminals),
         reviews_(reviews),
         limits_(congestion.get_limits()),
@@ -69,19 +72,25 @@ class NewcomerThrottle {
     std::array<std::vector<Entry>, class_count> undecided;
     /// The class has requests that take far longer than usual, so further ones would only queue.
     std::array<bool, class_count> is_stalled{};
+    std::array<Time, class_count> last_decision_times{initial_time, initial_time};
     std::size_t epoch_permit_count = 0;
     Time next_log_time = initial_time;
   };
 
+  bool is_small_cluster() const;
+  int compute_initial_window() const;
   RegionState& get_region(RegionId region);
   bool has_room(const RegionState& region, RequestClass request_class) const;
+  /// True if the region decides requests, and has shown no recent overload.
+  bool has_spare_capacity(const RegionState& region, RequestClass request_class) const;
   void permit_request(Terminal& terminal, RegionState& region, RequestClass request_class);
   void process_queue(RegionState& region, RequestClass request_class, Decisions& decisions);
   /// Returns how many entries it has removed.
-  std::size_t remove_decided_requests(std::vector<Entry>& entries);
-  void update_window(RegionState& region, double overload);
+  std::size_t remove_decided_requests(RegionState& region, RequestClass request_class);
+  void update_window(RegionState& region, double overload, bool has_receipt);
   void log_state(RegionId id, RegionState& region) const;
 
+  const Network& network_;
   const HostClock& clock_;
   TerminalTable& terminals_;
   const ReviewQueue& reviews_;

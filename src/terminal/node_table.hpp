@@ -55,7 +55,7 @@ struct NodeState {
   Time contact_time = initial_time;
   Time lateness_end = initial_time;
   Time pause_end = initial_time;  ///< The send time of the last map that followed a pause.
-  Duration min_map_delay = 1h;    ///< Written by `CongestionMonitor::add_map_delay`.
+  Duration min_map_transit = 1h;  ///< Written by `CongestionMonitor::add_map_delay`.
   boost::unordered_flat_set<UserId> users;
   boost::unordered_flat_set<UserId> users_with_units;
   /// The ends of recently removed links, oldest first. They can have dropped before the node

@@ -27,6 +27,7 @@ class HostOverloadMeter {
   CongestionMonitor::MapTotals map_totals_;
   // Of the last sample.
   Duration map_delay_{};
+  double late_link_share_ = 0;
   Duration stall_duration_{};  ///< Per epoch.
   Duration review_delay_{};
 };
@@ -36,6 +37,8 @@ class RegionOverloadMeter {
  public:
   void add_receipt_delay(Duration delay) { epoch_delay_ = std::min(epoch_delay_, delay); }
   void set_leader_stall(std::uint32_t stall_percent) { leader_stall_percent_ = stall_percent; }
+  /// True if a receipt has arrived since the last sample.
+  bool has_receipt() const { return epoch_delay_ != Duration::max(); }
   /// Call it once per epoch. `leader_backlog` is what the leader's last receipt stated.
   double take_sample(Duration leader_backlog);
 

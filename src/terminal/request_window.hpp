@@ -22,6 +22,8 @@ class RequestWindow {
   std::size_t get_size() const;
   /// True unless the window has shrunk below its initial size, or is shrinking.
   bool is_open() const { return size_ >= initial_size_ && !is_closed_; }
+  /// True if no recent overload has slowed its growth, so that its size is no measured limit.
+  bool is_in_slow_start() const;
   /// Returns the median of the last samples, which a single pause does not change.
   double get_lasting_overload() const;
 
@@ -30,6 +32,7 @@ class RequestWindow {
   double size_;
   bool is_closed_ = false;
   double recent_overload_ = 0;  ///< 1 while it shrinks, and then decays.
+  double peak_overload_ = 0;
   std::array<double, 5> samples_{};
   std::size_t sample_count_ = 0;
 };

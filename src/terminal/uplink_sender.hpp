@@ -23,10 +23,10 @@ namespace skylease::terminal {
 /// on a timeout, and grows by the rows of each receipt. The timeout follows the measured delay.
 class UplinkSender {
  public:
-  UplinkSender(const HostClock& clock, Radio& radio, TerminalTable& terminals, ReviewQueue& reviews,
-               const CongestionMonitor& congestion, AdmissionClient& admissions,
-               ManagedAdmissions& managed_admissions, Reporter& reporter,
-               const MessageSender& sender, UplinkRouter router)
+  UplinkSender(const Network& network, const HostClock& clock, Radio& radio,
+               TerminalTable& terminals, ReviewQueue& reviews, const CongestionMonitor& congestion,
+               AdmissionClient& admissions, ManagedAdmissions& managed_admissions,
+               Reporter& reporter, const MessageSender& sender, UplinkRouter router)
       : clock_(clock),
         radio_(radio),
         terminals_(terminals),
@@ -36,7 +36,8 @@ class UplinkSender {
         managed_admissions_(managed_admissions),
         reporter_(reporter),
         sender_(sender),
-        router_(std::move(router)) {}
+        router_(std::move(router)),
+        newcomers_(network, clock, terminals, reviews, congestion, admissions) {}
 
   void advance_batch_id() {
     last_batch_id_ =
@@ -144,7 +145,7 @@ class UplinkSender {
   Reporter& reporter_;
   const MessageSender& sender_;
   UplinkRouter router_;
-  NewcomerThrottle newcomers_{clock_, terminals_, reviews_, congestion_, admissions_};
+  NewcomerThrottle newcomers_;
   TokenBucket partial_batches_{congestion_.get_limits().partial_batches};
   std::map<RegionId, RegionQueues> regions_;
   /// When each transmitted request is due again. A user's `next_transmission` names its valid

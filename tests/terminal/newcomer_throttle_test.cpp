@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "terminal/group_fixture.hpp"
@@ -64,6 +62,7 @@ class NewcomerThrottleTest : public GroupFixture {
   std::optional<Duration> decision_time = 250ms;
   bool decides_minimums = true;
   Duration map_timer_delay{};
+  Duration host_input_delay{};  ///< Of the maps.
 
  private:
   void send_late_map() {
@@ -73,7 +72,10 @@ class NewcomerThrottleTest : public GroupFixture {
     message.mutable_map_segment()->set_lead_ms((get_epoch_start(epoch_) - context.now) / 1ms);
     message.mutable_map_segment()->set_delay_ms(map_timer_delay / 1ms);
     sent.payload = message.SerializeAsString();
+    run_until(context.now + host_input_delay);
+    context.input_delay = host_input_delay;
     deliver_message(sent);
+    context.input_delay = {};
   }
 
   Epoch epoch_ = 1;
@@ -89,14 +91,57 @@ TEST_F(NewcomerThrottleTest, IdleClusterAdmitsABurstWithoutARefusalOrARepeat) {
   EXPECT_EQ(requests.size(), user_count);
 }
 
-/// The window grows once per decision time, which is too slow here.
-TEST_F(NewcomerThrottleTest, KnownIssueLongRoundTripRefusesAPartOfABurst) {
+/// The window grows once per decision time, which alone is too slow here.
+TEST_F(NewcomerThrottleTest, IdleClusterAdmitsABurstOverALongRoundTripWithoutARefusal) {
   receipt_delay = 160ms;
   decision_time = 500ms;
   request_admissions(0, user_count);
-  run_for(7s);
+  run_for(3s);
   EXPECT_EQ(get_metric("admitted_users"), user_count);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_metric("overload_refusals_total"), 0), "refusals");
+  EXPECT_EQ(get_metric("overload_refusals_total"), 0);
+}
+
+TEST_F(NewcomerThrottleTest, BurstIsNotSentAtItsDeadlineAfterTheDecisionsHaveStopped) {
+  request_admissions(0, user_count);
+  run_for(500ms);
+  decision_time.reset();
+  run_for(2s);
+  EXPECT_LT(count_requested_users(), user_count / 4);
+}
+
+TEST_F(NewcomerThrottleTest, BurstIsNotSentAtItsDeadlineAfterAnOverloadBelowTheLimit) {
+  admit_residents();
+  map_timer_delay = 12ms;
+  request_admissions(resident_count, user_count);
+  run_for(2500ms);
+  EXPECT_LT(count_requested_users(), user_count / 2);
+}
+
+TEST_F(NewcomerThrottleTest, MinimumsWithoutReceiptsDoNotOpenTheWindow) {
+  returns_receipts = false;
+  decision_time.reset();
+  request_admissions(0, user_count, minimum_terms);
+  run_for(2300ms);
+  EXPECT_LT(count_requested_users(), 1500);
+}
+
+TEST_F(NewcomerThrottleTest, BusyHostWithPunctualMapsKeepsAdmitting) {
+  admit_residents();
+  host_input_delay = 30ms;
+  run_for(1s);
+  request_admissions(resident_count, 2 * resident_count);
+  run_for(2s);
+  EXPECT_EQ(get_metric("admitted_users"), 2 * resident_count);
+  EXPECT_EQ(get_metric("overload_refusals_total"), 0);
+}
+
+TEST_F(NewcomerThrottleTest, MapsThatMissTheirEpochInTheHostStopAdmissions) {
+  admit_residents();
+  host_input_delay = get_epoch_start(1) - get_map_time(1) + 1ms;
+  run_for(1s);
+  request_admissions(resident_count, 2 * resident_count);
+  run_for(1s);
+  EXPECT_EQ(count_requested_users(), resident_count);
 }
 
 TEST_F(NewcomerThrottleTest, IdleClusterAdmitsABurstOfMinimumsWithoutARefusal) {
@@ -148,18 +193,38 @@ TEST_F(NewcomerThrottleTest, FirstUsersAreAdmittedDespiteLateMaps) {
   EXPECT_EQ(get_metric("admitted_users"), 100);
 }
 
-class SmallHostTest : public NewcomerThrottleTest {
+class SmallClusterTest : public NewcomerThrottleTest {
  protected:
-  SmallHostTest() : NewcomerThrottleTest(3 * resident_count) {}
+  SmallClusterTest() : NewcomerThrottleTest(3 * resident_count) {}
 };
 
-TEST_F(SmallHostTest, RefusesNobodyForLateMaps) {
+TEST_F(SmallClusterTest, RefusesNobodyForLateMaps) {
   admit_residents();
   map_timer_delay = 60ms;
   run_for(2s);
   request_admissions(resident_count, 3 * resident_count);
   run_for(2s);
   EXPECT_EQ(get_metric("admitted_users"), 3 * resident_count);
+}
+
+TEST_F(SmallClusterTest, HostOfTheSameSizeInALargeClusterStopsForLateMaps) {
+  network.user_count = 10 * user_count;
+  admit_residents(300);
+  map_timer_delay = 60ms;
+  run_for(2s);
+  request_admissions(300, 3 * resident_count);
+  run_for(2s);
+  EXPECT_EQ(count_requested_users(), 300);
+}
+
+TEST_F(SmallClusterTest, HostOfTheSameSizeInALargeClusterStartsWithItsShareOfTheWindow) {
+  network.user_count = 10 * user_count;
+  admit_residents(300);
+  run_for(10s);
+  decision_time.reset();
+  request_admissions(300, 3 * resident_count);
+  run_for(1s);
+  EXPECT_LT(count_requested_users(), 400);
 }
 
 TEST_F(NewcomerThrottleTest, LateReceiptsStopAdmissions) {
@@ -183,6 +248,17 @@ TEST_F(NewcomerThrottleTest, PathThatStaysSlowerAdmitsAgain) {
   request_admissions(resident_count, resident_count + 200);
   run_for(1500ms);
   EXPECT_EQ(get_metric("admitted_users"), resident_count + 200);
+}
+
+TEST_F(NewcomerThrottleTest, PathThatBecameSlowerWithoutTrafficRefusesNobody) {
+  admit_residents();
+  receipt_delay = 350ms;
+  decision_time = 500ms;
+  run_for(14s);
+  request_admissions(resident_count, 3 * resident_count);
+  run_for(4s);
+  EXPECT_EQ(get_metric("admitted_users"), 3 * resident_count);
+  EXPECT_EQ(get_metric("overload_refusals_total"), 0);
 }
 
 TEST_F(NewcomerThrottleTest, StalledLeaderStopsAdmissionsAlthoughItsReceiptsAreFast) {
@@ -263,6 +339,14 @@ TEST(RequestWindowTest, ShortOverloadsOfABusyMachineDoNotKeepItClosed) {
   for (int epoch = 0; epoch < 600; ++epoch)
     window.update_size(epoch % 30 < 4 ? 2 : 0.5, window.get_size() / 3, /*is_limiting=*/true);
   EXPECT_GE(window.get_size(), 256);
+}
+
+TEST(RequestWindowTest, GrowthStaysSlowWhenTheDelaysOfAnOverloadVanish) {
+  RequestWindow window(256);
+  for (int epoch = 0; epoch < 5; ++epoch) window.update_size(0.6, 0, /*is_limiting=*/true);
+  for (int epoch = 0; epoch < 10; ++epoch)
+    window.update_size(0, window.get_size() / 3, /*is_limiting=*/true);
+  EXPECT_LT(window.get_size(), 3 * 256);
 }
 
 TEST(RequestWindowTest, SinglePauseDoesNotShrinkIt) {
