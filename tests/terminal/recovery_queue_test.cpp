@@ -53,6 +53,17 @@ class RecoveryQueueTest : public GroupFixture {
     }
   }
 
+  /// Gives the users of node 0 a second standby on node 1, and returns the map that does.
+  MapContent add_second_standbys() {
+    MapContent map;
+    for (std::uint32_t index = 0; index < idle_user_count; index += node_count)
+      map.grants.emplace_back().user = UserId{index};
+    send_map(1, 3, map);
+    renew_links({0, 2, 3}, 3, 3);
+    renew_links(all_nodes, 4, 5);
+    return map;
+  }
+
   std::set<UserId> list_users_with_turns() const {
     std::set<UserId> users;
     for (const GrantRecord& row : context.grants) {
@@ -92,13 +103,7 @@ TEST_F(RecoveryQueueTest, TurnsReplaceTheClaimsOfMostIdleUsers) {
 }
 
 TEST_F(RecoveryQueueTest, TurnsServeTheUsersOfOneFailedNodeAheadOfLateReviews) {
-  // The users of node 0 get a second standby on node 1.
-  MapContent map;
-  for (std::uint32_t index = 0; index < idle_user_count; index += node_count)
-    map.grants.emplace_back().user = UserId{index};
-  send_map(1, 3, map);
-  renew_links({0, 2, 3}, 3, 3);
-  renew_links(all_nodes, 4, 5);
+  const MapContent map = add_second_standbys();
 
   group.set_review_observer([&](const Terminal& /*terminal*/) { context.now += 200us; });
   for (Epoch epoch = 6; epoch <= 20; ++epoch) send_turns(epoch, 0ms, 0);
@@ -114,12 +119,7 @@ TEST_F(RecoveryQueueTest, TurnsServeTheUsersOfOneFailedNodeAheadOfLateReviews) {
 
 TEST_F(RecoveryQueueTest, NodeThatKeepsAnnouncingItsCutCausesOneRecovery) {
   radio.valid_epochs = 100;
-  MapContent map;
-  for (std::uint32_t index = 0; index < idle_user_count; index += node_count)
-    map.grants.emplace_back().user = UserId{index};
-  send_map(1, 3, map);
-  renew_links({0, 2, 3}, 3, 3);
-  renew_links(all_nodes, 4, 5);
+  const MapContent map = add_second_standbys();
   for (Epoch epoch = 6; epoch <= 30; ++epoch) {
     send_turns(epoch, 0ms, 0);
     send_map(0, epoch, {.no_gateway = true});
