@@ -30,9 +30,10 @@ install(TARGETS skylease_node RUNTIME DESTINATION lib/skylease)
 # Each value is a regular expression for file names without their extension.
 set(runtime_sources
   authenticator background_logging child_process cipher clock_correction cluster_directory
-  control_channel cpu_placement daemon data_directory datagram disk_writer heap_reserve history_recorder keys
-  machine_load node_file_reader node_loop node_process output_lock posix replay_filter replica_locks
-  role_adapter supervised_arguments task_thread time_slice transport udp_socket)
+  control_channel cpu_placement daemon data_directory datagram disk_writer forwarder_monitor
+  heap_reserve history_recorder keys machine_load node_file_reader node_loop node_process
+  output_lock posix replay_filter replica_locks role_adapter supervised_arguments task_thread
+  time_slice transport udp_socket)
 list(JOIN runtime_sources | runtime_pattern)
 set_property(GLOBAL PROPERTY node_sources_of_skylease_runtime ${runtime_pattern})
 set_property(GLOBAL PROPERTY node_sources_of_skylease_deployment "impairments|nodes|path_delays")
