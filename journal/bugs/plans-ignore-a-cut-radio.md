@@ -11,7 +11,8 @@ and at once plans again those that it has just moved there. If none of a user's 
 
 **Failed attempt.** The first version required every node in view to miss the host. A rising satellite has not noticed a slow host yet, so users moved there, and `CpuShortageTest` lost a link.
 
-**Limit.** A node learns of the cut only once it has a link of that host. Users that move there in its first 1.2 s lose their grant until their terminal claims, or the report arrives.
+**Limit.** A node learns of the cut only once it has a link of that host. Users that move there in its first 1.2 s lose their grant until their terminal claims, or the report arrives:
+`GatewayPathTest.KnownIssueAcknowledgementOfAFirstLinkReportsItsUnreachableHost`. If all their links are on such nodes, only the terminal acts.
 
 **`check` passed**, because promise 4 starts at a dropped link, and these users kept theirs. It has no deadline for best-effort demand on a held link.
 

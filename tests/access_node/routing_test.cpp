@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "access_node/node_fixture.hpp"
 #include "core/timing.hpp"
 #include "topology/relay_paths.hpp"
@@ -70,6 +72,16 @@ TEST_F(GatewayPathTest, HostIsReportedAsUnreachableUntilItAnswersAProbe) {
   deliver_message(host, response);
   run_with_leader(300ms);
   EXPECT_THAT(leader.unreachable_hosts, testing::IsEmpty());
+}
+
+/// An expected failure: the leader ends a user's old grant once this node acknowledges the new one.
+TEST_F(GatewayPathTest, KnownIssueAcknowledgementOfAFirstLinkReportsItsUnreachableHost) {
+  radio_loss = 1;
+  send_plan(leader, {make_lease(5000, 0, 10)});
+  run_with_leader(500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(leader.unreachable_hosts, testing::Contains(1)), "hosts");
+  run_with_leader(1s);
+  EXPECT_THAT(leader.unreachable_hosts, testing::Contains(1));
 }
 
 TEST_F(GatewayPathTest, SendsHelloThroughSeveralGatewaysWhenTheLeaderIsSilent) {
