@@ -290,6 +290,8 @@ class AccessNode final : public Node, public BeamInspector {
     using enum Announcer::Mode;
     Announcer::Mode mode =
         paths_.has_missed_probe() || paths_.awaits_first_reply() ? probe_missed : serving;
+    // Terminals then keep their other floors and copies.
+    if (backhaul_ && backhaul_->needs_suspected_gateways()) mode = probe_missed;
     if (paths_.is_reply_overdue()) mode = gateway_overdue;
     if (!paths_.is_connected() || is_cut_off()) mode = no_gateway;
     if (is_starting() || !clock_.is_confirmed()) mode = silent;

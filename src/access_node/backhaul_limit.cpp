@@ -18,8 +18,9 @@ BackhaulLimit::BackhaulLimit(const Identity& self, const Tunables& tunables, Lin
 
 void BackhaulLimit::begin_epoch(Epoch epoch) {
   const std::int64_t held_bps = links_.get_floors().get_rates()->get_held_bps();
-  const RateBudget budget = leases_.compute_budget(epoch, held_bps);
+  const RateBudget budget = leases_.compute_budget(epoch);
   is_cut_off_ = held_bps > budget.get_min_bps() && leases_.lacks_leases(epoch);
+  needs_suspected_gateways_ = leases_.needs_suspected_gateways(epoch, held_bps);
   if (is_cut_off_) {
     budget_.expected_bps = unlimited_bps;
   } else {
@@ -44,6 +45,7 @@ CapacityDemand BackhaulLimit::get_demand() const {
   demand.first_unit_bps = floors.first_unit_bps;
   demand.minimum_bps = floors.minimum_bps;
   demand.priority_bps = floors.priority_bps;
+  demand.requested_bps = std::min(floors.requested_bps, floors.minimum_bps);
   return demand;
 }
 

@@ -19,6 +19,8 @@ class BackhaulLimit {
   /// True if that map must change and renew nothing, because floors lack an answer from any
   /// gateway. They are then kept, as during a cut.
   bool is_cut_off() const { return is_cut_off_; }
+  /// True if the floors in that map do not work unless a suspected gateway does.
+  bool needs_suspected_gateways() const { return needs_suspected_gateways_; }
   /// Renews the leases after the map of `epoch`.
   void end_epoch(Epoch epoch, bool is_awake);
   /// Asks for the floors that a plan or claim has added. `epoch` is that of the last map.
@@ -34,6 +36,7 @@ class BackhaulLimit {
   LinkTable& links_;
   RateBudget budget_;
   bool is_cut_off_ = false;
+  bool needs_suspected_gateways_ = false;
 };
 
 }  // namespace skylease::access_node

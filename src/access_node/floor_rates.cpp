@@ -16,6 +16,9 @@ void FloorRates::count_floors(const Rank& rank, Floor held, Floor requested, boo
                     is_guaranteed};
   if (rates.total_bps == 0) return;
   held_bps_ += sign * rates.held_bps;
+  // A copy is redundant, so it yields to the minimums that other nodes hold.
+  demand_.requested_bps +=
+      sign * (rates.total_bps - (rank.kind == FloorKind::copy ? 0 : rates.held_bps));
   (rank.kind == FloorKind::first_unit ? demand_.first_unit_bps : demand_.minimum_bps) +=
       sign * rates.total_bps;
   for (int index = 0; rank.kind == FloorKind::confirmed && index < rank.priority; ++index)

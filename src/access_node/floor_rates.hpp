@@ -26,9 +26,10 @@ class FloorRates {
   /// Negative while a preemption is pending.
   std::int64_t get_free_bps() const { return get_capacity_bps() - get_total_bps(); }
   /// Returns the limit of the held floors for a link that already serves its user with the units of
-  /// a new floor. Waiting for a secured lease could only interrupt that.
+  /// a new floor. Waiting for a secured lease could only interrupt that. While a gateway is silent,
+  /// such floors are mostly second ones, and would displace others at the end of its lease.
   std::int64_t get_retention_limit_bps() const {
-    return std::min(expected_bps, get_capacity_bps());
+    return has_silent_gateway ? secured_bps : std::min(expected_bps, get_capacity_bps());
   }
   /// True if the secured budget carries the held floors with `floor` in place of `held`. A floor
   /// that only the present budget carries would soon be preempted. `has_units` means that the last
@@ -42,9 +43,10 @@ class FloorRates {
   BackhaulRoom describe_room() const;
 
   FloorCapacity capacity;
-  /// See `RateBudget`, like the next.
+  /// See `RateBudget`, like the next two.
   std::int64_t expected_bps = unlimited_bps;
   std::int64_t secured_bps = unlimited_bps;
+  bool has_silent_gateway = false;
 
  private:
   struct Rates {

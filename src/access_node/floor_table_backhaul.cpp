@@ -11,6 +11,7 @@ void FloorTable::set_backhaul(const FloorCapacity& capacity, const RateBudget& b
   rates_->capacity = capacity;
   rates_->expected_bps = budget.expected_bps;
   rates_->secured_bps = budget.secured_bps;
+  rates_->has_silent_gateway = budget.has_silent_gateway;
 }
 
 bool FloorTable::has_backhaul_for(const Rank& rank, const Entry& entry, Floor floor,
@@ -47,10 +48,14 @@ void FloorTable::drop_requests_beyond_backhaul(std::vector<ClaimResult>& notices
 }
 
 bool FloorTable::awaits_leases(std::span<const UserId> cut_users) const {
-  const auto is_first_unit = [&](UserId user) {
-    return entries_.at(user).rank.kind == FloorKind::first_unit;
-  };
-  if (std::ranges::any_of(requesting_users_, is_first_unit)) return false;
+  std::int64_t first_unit_bps = 0;
+  for (const UserId user : requesting_users_) {
+    const Entry& entry = entries_.at(user);
+    if (entry.rank.kind == FloorKind::first_unit) first_unit_bps += get_floor_bps(entry.requested);
+  }
+  // A first unit has a deadline, but needs no preemption if it fits beside the held floors.
+  if (first_unit_bps > 0 && rates_->get_held_bps() + first_unit_bps > rates_->expected_bps)
+    return false;
   std::int64_t remaining_bps = rates_->get_total_bps();
   for (const UserId user : cut_users) remaining_bps -= get_floor_bps(get_entry(user).held);
   return remaining_bps > rates_->secured_bps;

@@ -126,8 +126,7 @@ bool GatewayLeases::has_ample_room() const {
   });
 }
 
-RateBudget GatewayLeases::compute_budget(Epoch epoch, std::int64_t held_bps) {
-  held_bps_ = held_bps;
+RateBudget GatewayLeases::compute_budget(Epoch epoch) {
   is_room_scarce_ = !has_ample_room();
   RateBudget budget{.next_bps = unlimited_bps, .expected_bps = unlimited_bps};
   budget.rates_bps.fill(unlimited_bps);
@@ -143,6 +142,11 @@ RateBudget GatewayLeases::compute_budget(Epoch epoch, std::int64_t held_bps) {
       std::min(budget.expected_bps, get_floor_capacity().compute_rate_bps(demand_));
   for (Epoch offset = 0; offset <= gateway_lease_epochs; ++offset)
     budget.secured_bps = std::min(budget.secured_bps, sum_rates(epoch + offset, Basis::secured));
+  budget.has_silent_gateway = std::ranges::any_of(contacts_, [&](const auto& entry) {
+    const Contact& contact = entry.second;
+    return contact.silent_round_count > 0 && contact.demand.get_floor_bps() > 0 &&
+           round_count_ >= contact.slow_end_round;
+  });
   budget.is_scarce = budget.get_min_bps() == feeder_bps_ ||
                      compute_mean_level(list_usable_gateways(epoch)).has_value();
   return budget;
@@ -158,6 +162,19 @@ bool GatewayLeases::lacks_leases(Epoch epoch) {
       return true;
   }
   return false;
+}
+
+bool GatewayLeases::needs_suspected_gateways(Epoch epoch, std::int64_t held_bps) {
+  std::int64_t suspected_bps = 0;
+  for (const auto& [gateway, contact] : contacts_) {
+    if (!is_reachable(gateway, epoch)) continue;
+    if (is_suspected(contact)) {
+      suspected_bps += contact.get_rate_bps(epoch);
+    } else {
+      held_bps -= contact.get_rate_bps(epoch);
+    }
+  }
+  return held_bps > 0 && suspected_bps > 0;
 }
 
 FloorCapacity GatewayLeases::get_floor_capacity() const {
@@ -368,7 +385,10 @@ bool GatewayLeases::is_failing_over() const {
 
 void GatewayLeases::set_demand(const CapacityDemand& demand) {
   demand_ = demand;
-  if (is_failing_over()) demand_.minimum_bps = std::min(demand.minimum_bps, held_bps_);
+  if (is_failing_over()) {
+    demand_.minimum_bps = demand.get_held_bps() - demand.first_unit_bps;
+    demand_.requested_bps = 0;
+  }
   demand_.elastic_bps =
       std::clamp<std::int64_t>(feeder_bps_ - demand.get_floor_bps(), 0, demand.elastic_bps);
 }
@@ -417,7 +437,8 @@ void GatewayLeases::add_demands(Epoch epoch, Demands& demands) {
     const Contact& contact = contacts_.at(gateway);
     offers.push_back({self_.network.get_gateway(gateway).zone,
                       std::min(contact.floor_capacity_bps, get_capacity_bps(gateway)),
-                      contact.demand.get_floor_bps(), contact.portion, contact.preempting_bps});
+                      contact.demand.get_floor_bps(), contact.portion, contact.preempting_bps,
+                      contact.demand.get_held_bps()});
   }
   add_preempted_capacity(demand_, offers);
   for (auto gateway = gateways.begin();
@@ -426,12 +447,16 @@ void GatewayLeases::add_demands(Epoch epoch, Demands& demands) {
     PriorityRates priority_bps;
     std::ranges::transform(demand.priority_bps, part.priority_bps, priority_bps.begin(),
                            std::ranges::max);
+    const std::int64_t held_bps = std::max(demand.get_held_bps(), part.get_held_bps());
     demand = {std::max(demand.first_unit_bps, part.first_unit_bps),
               std::max(demand.minimum_bps, part.minimum_bps),
               std::max(demand.standby_bps, part.standby_bps),
               std::max(demand.elastic_bps, part.elastic_bps),
               std::max(demand.weight, part.weight),
-              priority_bps};
+              priority_bps,
+              0,
+              std::max(demand.startup_bps, part.startup_bps)};
+    demand.requested_bps = demand.get_floor_bps() - held_bps;
   }
 }
 
@@ -454,6 +479,7 @@ bool GatewayLeases::is_request_due(const Contact& contact, const CapacityDemand&
                                    bool is_round) const {
   const CapacityDemand& previous = contact.demand;
   if (demand.get_floor_bps() > previous.get_floor_bps() ||
+      demand.get_held_bps() > previous.get_held_bps() ||
       demand.first_unit_bps > previous.first_unit_bps)
     return true;
   if (!contact.is_member() && !contact.is_probe && previous.get_floor_bps() == 0) return false;
@@ -508,6 +534,8 @@ void GatewayLeases::send_request(GatewayId gateway, const Contact& contact, int 
   request.set_minimum_bps(contact.demand.minimum_bps);
   request.set_standby_bps(contact.demand.standby_bps);
   request.set_elastic_bps(contact.demand.elastic_bps);
+  request.set_requested_bps(contact.demand.requested_bps);
+  request.set_startup_bps(contact.demand.startup_bps);
   request.set_weight(static_cast<float>(contact.demand.weight));
   for (const std::int64_t rate_bps : contact.demand.priority_bps) {
     if (rate_bps > 0) request.add_priority_minimums_bps(rate_bps);

@@ -32,10 +32,11 @@ class GatewayLeases {
   /// Discards what would be outdated after a sleep. Leases stay until they expire.
   void suspend_renewals();
 
-  /// `held_bps` is the rate of the floors that the node has announced.
-  RateBudget compute_budget(Epoch epoch, std::int64_t held_bps);
+  RateBudget compute_budget(Epoch epoch);
   /// True if no gateway has answered for one of the epochs that the map of `epoch` can renew.
   bool lacks_leases(Epoch epoch);
+  /// True if the leases of suspected gateways are needed for `held_bps` in `epoch`.
+  bool needs_suspected_gateways(Epoch epoch, std::int64_t held_bps);
   FloorCapacity get_floor_capacity() const;
 
  private:
@@ -102,7 +103,6 @@ class GatewayLeases {
   std::map<GatewayId, Contact> contacts_;
   Epoch epoch_ = 0;
   CapacityDemand demand_;
-  std::int64_t held_bps_ = 0;
   std::uint64_t sequence_ = 0;
   std::uint64_t round_count_ = 0;
   std::size_t probe_rank_ = 0;

@@ -57,6 +57,20 @@ std::vector<std::int64_t> split_floors(std::int64_t floor_bps, std::span<const G
   return parts_bps;
 }
 
+/// Returns the parts of `floors_bps` that are held. Like floors, they stay where they are.
+std::vector<std::int64_t> split_held_floors(const CapacityDemand& demand,
+                                            std::span<const GatewayOffer> offers,
+                                            const std::vector<std::int64_t>& floors_bps) {
+  if (demand.requested_bps == 0) return floors_bps;
+  std::vector<GatewayOffer> parts;
+  for (std::size_t index = 0; index < offers.size(); ++index)
+    parts.push_back({.floor_capacity_bps = floors_bps[index], .floor_bps = offers[index].held_bps});
+  std::vector<std::int64_t> held_bps =
+      split_floors(demand.get_held_bps(), parts, /*balances_floors=*/false);
+  std::ranges::transform(held_bps, floors_bps, held_bps.begin(), std::ranges::min);
+  return held_bps;
+}
+
 }  // namespace
 
 void add_preempted_capacity(const CapacityDemand& demand, std::span<GatewayOffer> offers) {
@@ -87,15 +101,18 @@ std::vector<CapacityDemand> split_demand(const CapacityDemand& demand,
   const auto get_domain = [&](std::size_t index) {
     return has_one_zone ? index : std::size_t{to_index(offers[index].zone)};
   };
-  const auto get_capacity = [&](std::size_t index) {
-    return static_cast<double>(offers[index].floor_capacity_bps + 1);
-  };
   struct Domain {
     double capacity = 0;
     std::int64_t floor_bps = 0;
   };
   const std::vector<std::int64_t> floors_bps =
       split_floors(demand.get_floor_bps(), offers, balances_floors);
+  const std::vector<std::int64_t> held_bps = split_held_floors(demand, offers, floors_bps);
+  // Standby capacity must be where `split_floors` would move the floors of a failed gateway.
+  const auto get_capacity = [&](std::size_t index) {
+    return static_cast<double>(
+        std::max<std::int64_t>(offers[index].floor_capacity_bps - held_bps[index], 0) + 1);
+  };
   double capacity_sum = 0;
   double portion_sum = 0;
   boost::container::flat_map<std::size_t, Domain> domains;
@@ -103,7 +120,7 @@ std::vector<CapacityDemand> split_demand(const CapacityDemand& demand,
     capacity_sum += get_capacity(index);
     portion_sum += offers[index].elastic_portion;
     domains[get_domain(index)].capacity += get_capacity(index);
-    domains[get_domain(index)].floor_bps += floors_bps[index];
+    domains[get_domain(index)].floor_bps += held_bps[index];
   }
 
   std::vector<CapacityDemand> parts(offers.size());
@@ -127,6 +144,9 @@ std::vector<CapacityDemand> split_demand(const CapacityDemand& demand,
                                                             get_capacity(index) / capacity_sum),
                     .elastic_bps = scale_rate(demand.elastic_bps, portion),
                     .weight = demand.weight * portion};
+    parts[index].requested_bps = floors_bps[index] - held_bps[index];
+    parts[index].startup_bps =
+        std::max<std::int64_t>(demand.requested_bps - parts[index].requested_bps, 0);
     const double minimum_share = static_cast<double>(parts[index].minimum_bps) /
                                  static_cast<double>(std::max<std::int64_t>(demand.minimum_bps, 1));
     std::ranges::transform(

@@ -17,6 +17,7 @@ struct GatewayOffer {
   std::int64_t floor_bps = 0;      ///< As last requested.
   double elastic_portion = 1;      ///< Relative to the other gateways.
   PriorityRates preempting_bps{};  ///< See `FloorCapacity`.
+  std::int64_t held_bps = 0;       ///< The part of `floor_bps` that was held.
 };
 
 /// Raises the floor capacities of `offers` by what the priorities of `demand` need of other nodes'
@@ -28,8 +29,8 @@ void add_preempted_capacity(const CapacityDemand& demand, std::span<GatewayOffer
 /// that capacity. With `balances_floors`, a few leave a gateway that has much less of it than
 /// another.
 ///
-/// The others have standby capacity for the floors of any one zone or, with one zone, of any one
-/// gateway.
+/// The others have standby capacity for the held floors of any one zone or, with one zone, of any
+/// one gateway.
 std::vector<CapacityDemand> split_demand(const CapacityDemand& demand,
                                          std::span<const GatewayOffer> offers,
                                          bool balances_floors);

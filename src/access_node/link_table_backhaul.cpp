@@ -15,7 +15,7 @@ void LinkTable::limit_rates() {
   mapped_floor_bps_ = rates.get_held_bps();
   limiter_->update_allowances(
       std::min(rates.get_total_bps(), budget_.get_min_bps()) - mapped_floor_bps_,
-      rates.get_retention_limit_bps() - rates.get_total_bps(), placement_);
+      budget_.secured_bps - rates.get_total_bps(), placement_);
   if (rates.get_free_bps() >= rates.get_capacity_bps() / contention_divisor) return;
   for (BeamIndex beam = 0; beam < static_cast<BeamIndex>(floors_.get_beam_count()); ++beam) {
     if (floors_.get_free_units(beam) < units_per_beam) placement_.note_contention(beam);

@@ -25,6 +25,8 @@ struct RateBudget {
   std::int64_t secured_bps = 0;
   /// The feeder link or a full gateway sets the limit. Otherwise it soon follows the demand.
   bool is_scarce = false;
+  /// A gateway with floors of the node has not answered its last request in time.
+  bool has_silent_gateway = false;
 
   std::int64_t get_min_bps() const { return std::ranges::min(rates_bps); }
 

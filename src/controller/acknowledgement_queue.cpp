@@ -29,6 +29,13 @@ bool has_planned_service(const scheduler::UserState* user) {
          });
 }
 
+/// True if an access node has reported since `plan_epoch` that `user` lacks its planned floor. A
+/// terminal without a token has made no claim that a report could show instead.
+bool has_refused_floor(const scheduler::UserState* user, Epoch plan_epoch) {
+  return user && user->has_recent_adoption &&
+         static_cast<std::int16_t>(user->adoption_epoch - plan_epoch) >= 0;
+}
+
 }  // namespace
 
 bool AcknowledgementQueue::can_acknowledge(UserId user) const {
@@ -88,7 +95,11 @@ void AcknowledgementQueue::begin_epoch(Epoch epoch) {
 
 void AcknowledgementQueue::end_stage(UserId user) {
   const Stage stage = waiters_.get_value(user).stage;
-  if (stage == Stage::awaits_retry) {
+  const bool needs_new_floor =
+      stage == Stage::awaits_grant &&
+      has_refused_floor(planner_.find_user(user), epoch_ - get_first_grant_epochs(network_)) &&
+      ++waiters_.get_value(user).failed_plan_count < max_failed_plan_count;
+  if (stage == Stage::awaits_retry || needs_new_floor) {
     request_plan(user);
   } else if (stage == Stage::awaits_grant && planner_.awaits_floor_confirmation(user)) {
     start_stage(user, Stage::awaits_confirmation, confirmation_timeout_epochs);

@@ -44,7 +44,8 @@ std::optional<double> find_level(std::vector<const CapacityDemand*> demands, dou
 
 bool is_valid_request(const wire::CapacityRequest& request) {
   return std::max({request.first_unit_bps(), request.minimum_bps(), request.standby_bps(),
-                   request.elastic_bps()}) <= unlimited_bps / 100 &&
+                   request.elastic_bps(), request.requested_bps(), request.startup_bps()}) <=
+             unlimited_bps / 100 &&
          request.weight() >= 0 && request.weight() <= max_weight;
 }
 
@@ -76,16 +77,22 @@ std::optional<wire::CapacityLease> CapacityPool::handle_request(
   lessee.start_epoch = request.start_epoch();
   lessee.end_epoch = request.end_epoch();
   count_floors(lessee, -1);
+  const std::int64_t previous_held_bps = lessee.demand.get_held_bps();
   lessee.demand = {static_cast<std::int64_t>(request.first_unit_bps()),
                    static_cast<std::int64_t>(request.minimum_bps()),
                    static_cast<std::int64_t>(request.standby_bps()),
                    static_cast<std::int64_t>(request.elastic_bps()),
                    request.weight(),
-                   decode_priority_rates(request.priority_minimums_bps(), 0)};
+                   decode_priority_rates(request.priority_minimums_bps(), 0),
+                   static_cast<std::int64_t>(request.requested_bps()),
+                   static_cast<std::int64_t>(request.startup_bps())};
   lessee.floor_bps = std::min(lessee.demand.get_floor_bps(), capacity_bps_ - floor_sum_bps_);
   count_floors(lessee, 1);
-  raise_rates(lessee, lessee.floor_bps, gateway_lease_epochs);
-  raise_rates(lessee, get_standby_target(lessee), get_share_lease_epochs());
+  // The floors of a failed gateway cannot wait for the next allocation, which leases another epoch.
+  if (lessee.demand.get_held_bps() > std::max(previous_held_bps, lessee.floor_bps))
+    allocate_floors();
+  raise_rates(lessee, lessee.get_settled_bps(), gateway_lease_epochs);
+  raise_remaining_rates(lessee, lessee.demand.startup_bps);
   raise_elastic_rates(lessee);
 
   wire::CapacityLease lease = make_lease(lessee);
@@ -101,6 +108,10 @@ void CapacityPool::advance_epoch(Epoch epoch) {
   planned_sums_bps_ = {};
   for (auto& [key, lessee] : lessees_) {
     if (lessee.request_epoch + demand_lifetime_epochs < epoch) lessee.demand = {};
+    std::fill(lessee.past_floors_bps.begin(),
+              std::shift_right(lessee.past_floors_bps.begin(), lessee.past_floors_bps.end(),
+                               std::min<Epoch>(epoch_count, recent_epoch_count)),
+              lessee.demand.get_floor_bps());
     shift_rates(lessee.sent_bps, epoch_count);
     shift_rates(lessee.planned_bps, epoch_count);
     // A node that skips a renewal must still find its standby capacity when a gateway fails.
@@ -122,7 +133,8 @@ void CapacityPool::count_floors(const Lessee& lessee, int sign) {
     preceding_sums_bps_[priority] += sign * lessee.get_preceding_bps(priority);
 }
 
-// First units precede the minimums. Within a priority, those that fitted before go first.
+// First units precede the minimums. Within a priority, held floors go first, and of those and of
+// the requested ones, those that fitted before.
 void CapacityPool::allocate_floors() {
   std::vector<std::int64_t> previous_bps;
   previous_bps.reserve(lessees_.size());
@@ -136,16 +148,20 @@ void CapacityPool::allocate_floors() {
     count_floors(lessee, -1);
     lessee.floor_bps += added_bps;
     count_floors(lessee, 1);
-    raise_rates(lessee, lessee.floor_bps, gateway_lease_epochs);
+    raise_rates(lessee, lessee.get_settled_bps(), gateway_lease_epochs);
   };
   for (auto& [key, lessee] : lessees_) raise_floor(lessee, lessee.demand.first_unit_bps);
   for (int priority = max_priority; priority >= 0; --priority) {
-    const auto get_target = [priority](const CapacityDemand& demand) {
-      return priority > 0 ? demand.get_preceding_bps(priority - 1) : demand.get_floor_bps();
-    };
-    for (auto previous = previous_bps.begin(); auto& [key, lessee] : lessees_)
-      raise_floor(lessee, std::min(*previous++, get_target(lessee.demand)));
-    for (auto& [key, lessee] : lessees_) raise_floor(lessee, get_target(lessee.demand));
+    for (const bool is_held : {true, false}) {
+      const auto get_target = [=](const CapacityDemand& demand) {
+        return std::min(
+            is_held ? demand.get_held_bps() : unlimited_bps,
+            priority > 0 ? demand.get_preceding_bps(priority - 1) : demand.get_floor_bps());
+      };
+      for (auto previous = previous_bps.begin(); auto& [key, lessee] : lessees_)
+        raise_floor(lessee, std::min(*previous++, get_target(lessee.demand)));
+      for (auto& [key, lessee] : lessees_) raise_floor(lessee, get_target(lessee.demand));
+    }
   }
 }
 
@@ -153,18 +169,22 @@ void CapacityPool::allocate_shares() {
   std::vector<const CapacityDemand*> demands;
   double standby_bps = 0;
   std::int64_t max_floor_bps = 0;
+  std::int64_t settled_bps = 0;
   for (const auto& [key, lessee] : lessees_) {
     demands.push_back(&lessee.demand);
     standby_bps += static_cast<double>(lessee.demand.standby_bps);
+    settled_bps += lessee.get_settled_bps();
     max_floor_bps = std::max(max_floor_bps, lessee.floor_bps);
   }
   headroom_bps_ = max_floor_bps + capacity_bps_ / first_unit_headroom_divisor;
   const auto left_bps = static_cast<double>(capacity_bps_ - floor_sum_bps_);
-  standby_share_ = standby_bps > left_bps ? left_bps / standby_bps : 1;
+  standby_sum_bps_ = static_cast<std::int64_t>(std::min<double>(standby_bps, unlimited_bps));
+  standby_share_ = standby_sum_bps_ > capacity_bps_ - settled_bps ? left_bps / standby_bps : 1;
   level_bps_ =
       find_level(std::move(demands), left_bps - standby_bps - static_cast<double>(headroom_bps_));
-  for (auto& [key, lessee] : lessees_)
-    raise_rates(lessee, get_standby_target(lessee), get_share_lease_epochs());
+  for (auto& [key, lessee] : lessees_) raise_preferred_rates(lessee);
+  for (auto& [key, lessee] : lessees_) raise_remaining_rates(lessee, 0);
+  for (auto& [key, lessee] : lessees_) raise_remaining_rates(lessee, lessee.demand.startup_bps);
   for (auto& [key, lessee] : lessees_) raise_elastic_rates(lessee);
 }
 
@@ -177,6 +197,18 @@ std::int64_t CapacityPool::get_standby_target(const Lessee& lessee) const {
 // their requests must arrive before it is leased again.
 Epoch CapacityPool::get_share_lease_epochs() const {
   return gateway_lease_epochs - floor_only_epochs - (standby_share_ < 1 ? 1 : 0);
+}
+
+void CapacityPool::raise_preferred_rates(Lessee& lessee) {
+  raise_rates(
+      lessee,
+      standby_share_ < 1 ? lessee.floor_bps : lessee.get_settled_bps() + lessee.demand.standby_bps,
+      get_share_lease_epochs());
+}
+
+void CapacityPool::raise_remaining_rates(Lessee& lessee, std::int64_t extra_bps) {
+  raise_rates(lessee, get_standby_target(lessee) + extra_bps, get_share_lease_epochs());
+  raise_rates(lessee, lessee.floor_bps + extra_bps, gateway_lease_epochs, standby_sum_bps_);
 }
 
 void CapacityPool::raise_elastic_rates(Lessee& lessee) {

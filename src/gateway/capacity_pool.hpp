@@ -37,6 +37,11 @@ class CapacityPool {
   /// Index 0 is `epoch_`.
   using Rates = std::array<std::int64_t, gateway_lease_epochs>;
 
+  /// A requested floor is *recent* for this many allocations. The second floors that terminals
+  /// claim when a gateway fails are released by then, and the held floors of that gateway have
+  /// arrived.
+  static constexpr std::size_t recent_epoch_count = 3;
+
   struct Lessee {
     std::uint64_t sequence = 0;
     Epoch request_epoch = 0;
@@ -44,9 +49,16 @@ class CapacityPool {
     Epoch end_epoch = 0;
     CapacityDemand demand;
     std::int64_t floor_bps = 0;  ///< The part of `demand.get_floor_bps()` that fits.
+    /// `demand.get_floor_bps()` at the last allocations, the newest first.
+    std::array<std::int64_t, recent_epoch_count> past_floors_bps{};
     Rates sent_bps{};
     Rates planned_bps{};  ///< At least `sent_bps`.
 
+    /// Returns the part of `floor_bps` that is not recent.
+    std::int64_t get_settled_bps() const {
+      return std::min(floor_bps,
+                      std::max(demand.get_held_bps(), std::ranges::min(past_floors_bps)));
+    }
     /// Returns the part of `floor_bps` that precedes the minimums of `priority`.
     std::int64_t get_preceding_bps(int priority) const {
       return std::min(floor_bps, demand.get_preceding_bps(priority));
@@ -64,6 +76,11 @@ class CapacityPool {
   /// unleased.
   void raise_rates(Lessee& lessee, std::int64_t target_bps, Epoch epoch_count,
                    std::int64_t kept_bps = 0);
+  /// Leases the standby capacity of `lessee` if that of all nodes fits, and else its recent floors.
+  void raise_preferred_rates(Lessee& lessee);
+  /// Leases both, and `extra_bps` more. The last epochs keep room for the standby capacity of all
+  /// nodes.
+  void raise_remaining_rates(Lessee& lessee, std::int64_t extra_bps);
   void raise_elastic_rates(Lessee& lessee);
   wire::CapacityLease make_lease(Lessee& lessee);
 
@@ -77,6 +94,8 @@ class CapacityPool {
   PriorityRates preceding_sums_bps_{};
   /// No elastic rate takes it, so the floors of a failed satellite need not wait for an expiry.
   std::int64_t headroom_bps_ = 0;
+  std::int64_t standby_sum_bps_ = 0;
+  /// Of the standby capacity that is demanded. It is 1 if all of that fits beside settled floors.
   double standby_share_ = 1;
   std::optional<double> level_bps_;
 };

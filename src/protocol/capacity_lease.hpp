@@ -43,8 +43,15 @@ struct CapacityDemand {
   std::int64_t elastic_bps = 0;
   double weight = 0;             ///< Of `elastic_bps`.
   PriorityRates priority_bps{};  ///< Parts of `minimum_bps`.
+  /// The part of `minimum_bps` for copies, and for floors that no map has yet.
+  std::int64_t requested_bps = 0;
+  /// For the requested floors at the node's other gateways. It follows `standby_bps`.
+  std::int64_t startup_bps = 0;
 
   std::int64_t get_floor_bps() const { return first_unit_bps + minimum_bps; }
+  std::int64_t get_held_bps() const {
+    return get_floor_bps() - std::min(requested_bps, minimum_bps);
+  }
   /// Returns the rate of the floors that precede the minimums of `priority`.
   std::int64_t get_preceding_bps(int priority) const {
     return first_unit_bps + std::min(priority_bps[priority], minimum_bps);

@@ -106,6 +106,8 @@ void Planner::watch_next_plan(UserId id) {
   const auto found = indexes_.find_index(id);
   if (!found) return;
   users_[*found].is_watched = true;
+  // Its terminal has no token yet, so no claim for another floor is about to be reported.
+  users_[*found].has_recent_adoption = false;
   queue_user(*found, users_[*found].has_minimum() ? Priority::handover : Priority::first_link);
 }
 

@@ -74,6 +74,19 @@ TEST_P(AcknowledgementQueueTest, MinimumAlsoWaitsForTheLeaseOfALimitedGateway) {
   EXPECT_THAT(answer_nodes, ElementsAre(7));
 }
 
+TEST_P(AcknowledgementQueueTest, RefusedFloorIsPlannedAgainBeforeTheAcknowledgement) {
+  queue_newcomer(256'000);
+  run_planned_epochs(2);
+  for (const auto links = planner->find_user(user)->links; const auto& link : links) {
+    if (link.carries_minimum()) planner->adopt_claim(link.node, {user, {}});
+  }
+  run_planned_epochs(2 * plan_lead_epochs);
+  EXPECT_THAT(answer_nodes, IsEmpty());
+  run_planned_epochs(1);
+  EXPECT_THAT(answer_nodes, ElementsAre(7));
+  EXPECT_TRUE(queue->can_acknowledge(user));
+}
+
 TEST_P(AcknowledgementQueueTest, UnconfirmedFloorExtendsTheDelayOnce) {
   queue_newcomer(256'000);
   run_planned_epochs(1 + plan_lead_epochs + confirmation_timeout_epochs, false);

@@ -22,6 +22,8 @@ class CapacityPoolTest : public testing::Test {
     request.set_minimum_bps(demand.minimum_bps);
     request.set_standby_bps(demand.standby_bps);
     request.set_elastic_bps(demand.elastic_bps);
+    request.set_requested_bps(demand.requested_bps);
+    request.set_startup_bps(demand.startup_bps);
     request.set_weight(static_cast<float>(demand.weight));
     request.mutable_priority_minimums_bps()->Assign(demand.priority_bps.begin(),
                                                     demand.priority_bps.end());
@@ -45,6 +47,8 @@ class CapacityPoolTest : public testing::Test {
     }
     return rates_bps;
   }
+
+  std::int64_t get_rate_bps(int node, Epoch epoch) { return held_rates_bps_[epoch][{node, 1}]; }
 
   void TearDown() override {
     for (const auto& [epoch, rates_bps] : held_rates_bps_) {
@@ -71,8 +75,8 @@ TEST_F(CapacityPoolTest, LeasesOfAllIncarnationsFitTheCapacity) {
   for (int count = 0; count < 20'000; ++count) {
     epoch_ += random.draw_bernoulli(0.2) ? static_cast<Epoch>(random.draw_index(4)) : 0;
     const auto node = static_cast<int>(random.draw_index(6));
-    const CapacityDemand demand{draw_rate() / 10, draw_rate(), draw_rate(), draw_rate(),
-                                random.draw_uniform()};
+    const CapacityDemand demand{draw_rate() / 10,      draw_rate(), draw_rate(), draw_rate(),
+                                random.draw_uniform(), {},          draw_rate(), draw_rate()};
     sum_bps += send_request(node, demand, 1 + random.draw_index(2));
   }
   EXPECT_GT(sum_bps, 100 * capacity_bps);
@@ -109,6 +113,35 @@ TEST_F(CapacityPoolTest, SkippedRenewalKeepsItsStandbyCapacity) {
   run_epochs({{.standby_bps = capacity_bps / 2}, greedy_demand}, 2);
   for (Epoch count = 0; count < gateway_lease_epochs; ++count, ++epoch_)
     ASSERT_EQ(send_request(2, standby_demand), standby_demand.standby_bps);
+}
+
+TEST_F(CapacityPoolTest, HeldFloorsOfAFailedGatewayPrecedeEarlierRequests) {
+  const CapacityDemand requested{.minimum_bps = capacity_bps, .requested_bps = capacity_bps};
+  run_epochs({requested});
+  EXPECT_EQ(run_epochs({requested, {.minimum_bps = capacity_bps}}),
+            (std::vector<std::int64_t>{0, capacity_bps}));
+}
+
+TEST_F(CapacityPoolTest, RecentRequestsLeaveTheStandbyCapacity) {
+  const CapacityDemand standby{.standby_bps = capacity_bps / 2};
+  const CapacityDemand requested{.minimum_bps = capacity_bps, .requested_bps = capacity_bps};
+  run_epochs({{}, standby});
+  run_epochs({requested, standby}, 2);
+  for (Epoch count = 0; count < 2 * gateway_lease_epochs; ++count)
+    ASSERT_EQ(run_epochs({requested, {.minimum_bps = capacity_bps / 2}}, 1)[1], capacity_bps / 2);
+}
+
+TEST_F(CapacityPoolTest, LastingRequestTakesTheStandbyCapacity) {
+  const CapacityDemand standby{.standby_bps = capacity_bps};
+  run_epochs({{}, standby});
+  run_epochs({{.minimum_bps = capacity_bps, .requested_bps = capacity_bps}, standby}, 4);
+  EXPECT_EQ(get_rate_bps(0, epoch_ + gateway_lease_epochs - 2), capacity_bps);
+}
+
+TEST_F(CapacityPoolTest, UnleasedCapacityStartsTheFloorsOfOtherGateways) {
+  send_request(0, {.minimum_bps = 1000, .requested_bps = 1000, .startup_bps = 2000});
+  EXPECT_EQ(get_rate_bps(0, 1), 3000);
+  EXPECT_EQ(get_rate_bps(0, gateway_lease_epochs - 1), 3000);
 }
 
 TEST_F(CapacityPoolTest, SmallClockStepsInterruptNoLease) {
