@@ -28,11 +28,8 @@ add_test(NAME fault_search.quick_seeds.clocks
   COMMAND fault_search --class clocks --seed 1 --count 40 --jobs 1)
 add_test(NAME fault_search.quick_seeds.bookings
   COMMAND fault_search --class bookings --seed 1 --count 30 --jobs 1)
-# Seed 11 of the class `backhaul` is known_failures/share_ends_before_a_secured_floor.toml.
-add_test(NAME fault_search.quick_seeds.backhaul.1
-  COMMAND fault_search --class backhaul --seed 1 --count 10 --jobs 1)
-add_test(NAME fault_search.quick_seeds.backhaul.12
-  COMMAND fault_search --class backhaul --seed 12 --count 4 --jobs 1)
+add_test(NAME fault_search.quick_seeds.backhaul
+  COMMAND fault_search --class backhaul --seed 1 --count 15 --jobs 1)
 add_test(NAME fault_search.quick_seeds.uplink
   COMMAND fault_search --class uplink --seed 1 --count 40 --jobs 1)
 add_test(NAME fault_search.quick_seeds.payloads
