@@ -1,6 +1,6 @@
 # A request got no answer while no replica of its region ran
 
-**Found by** an independent model tester. With all three replicas killed for 12 s, the answer took 12.3 s. With two killed it took 2.0 s. `check` excuses the wait as `no_quorum`.
+**Found by** an independent model tester. With all three replicas killed for 12 s, the answer took 12.3 s. With two killed it took 2.0 s. `check` excused the wait as `no_quorum`, and no longer does.
 
 **Cause.** Only replicas sent `commit_timeout`, in `OverdueResponder`.
 

@@ -202,6 +202,15 @@ TEST_F(DeadlineTest, AnswerMustComeWithinFiveSecondsOfTheFirstRequest) {
   EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
 }
 
+TEST_F(DeadlineTest, RequestIsOwedAnAnswerWithoutAQuorum) {
+  for (const std::uint32_t index : {0, 1, 2}) add_fault("kill", Role::controller, index, 5s);
+  add_event(0, 10s, request);
+  EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
+  add_event(0, 15s, refused);
+  admissions.back().reason = AdmissionReason::commit_timeout;
+  EXPECT_EQ(count_violations(), Counts{});
+}
+
 TEST_F(DeadlineTest, AnswerClockIncludesTheWaitInTheHost) {
   add_event(0, 1s, queued);
   EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));

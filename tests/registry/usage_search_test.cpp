@@ -583,8 +583,27 @@ TEST_P(UsageUnderOneSatelliteTest, KnownIssueBytesExceedTheTolerance) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UsageUnderOneSatelliteTest, testing::Values(1));
 
+class UsageAcrossTakeoversTest : public UsageSearchTest {
+ protected:
+  void compare_records_across_drains() {
+    run_workload(7s, [this] {
+      cluster.inject_fault({.action = FaultAction::drain, .duration = 2s}, draw_machine_nodes());
+    });
+    compare_users(
+        [this](const auto& usage, const auto& expected) { expect_agreement(usage, expected); });
+  }
+};
+
+/// An expected failure, which known_issues/test_stored_failures.py runs.
+TEST_P(UsageAcrossTakeoversTest, DISABLED_OutagesAreMisplacedByAtMostOneEpoch) {
+  compare_records_across_drains();
+  EXPECT_LE(max_error_epochs, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UsageAcrossTakeoversTest, testing::Values(0));
+
 /// Has so many moves that some coincide with a takeover. See `find_ambiguous_epochs`.
-class UsageBeforeATakeoverTest : public UsageSearchTest {
+class UsageBeforeATakeoverTest : public UsageAcrossTakeoversTest {
  protected:
   void change_customer() override {
     for (int count = 0; count < 10; ++count) {
@@ -598,11 +617,7 @@ class UsageBeforeATakeoverTest : public UsageSearchTest {
 };
 
 TEST_P(UsageBeforeATakeoverTest, KnownIssueChangeMisplacesSeveralEpochs) {
-  run_workload(7s, [this] {
-    cluster.inject_fault({.action = FaultAction::drain, .duration = 2s}, draw_machine_nodes());
-  });
-  compare_users(
-      [this](const auto& usage, const auto& expected) { expect_agreement(usage, expected); });
+  compare_records_across_drains();
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_error_epochs, 1), "max_error_epochs");
 }
 

@@ -14,14 +14,14 @@ namespace {
 /// Calls `visit` for each span of `times` in which the 5 s clock runs out. Counts an exemption
 /// where it would run out but for that.
 template <typename Visitor>
-void visit_overdue_spans(const UserTimeline& user, const TimeSet& times, ViolationLog& log,
-                         Visitor&& visit) {
+void visit_overdue_spans(const UserTimeline& user, const TimeSet& times,
+                         const EpochSet& enforced_epochs, ViolationLog& log, Visitor&& visit) {
   const Duration timeout = user.context.scale_deadline(answer_timeout);
   if (!times.find_run(Time::min(), timeout)) return;
   for (const TimeSpan usable : to_times(user.usable) & times) {
     if (usable.get_length() <= timeout) continue;
     bool is_exempt = true;
-    for (const TimeSpan enforced : to_times(user.enforced) & usable) {
+    for (const TimeSpan enforced : to_times(enforced_epochs) & usable) {
       if (enforced.get_length() <= timeout) continue;
       is_exempt = false;
       visit(enforced);
@@ -43,9 +43,12 @@ bool has_replica_path_until_timeout(const UserTimeline& user, TimeSpan pending) 
 }
 
 void check_answers(const UserTimeline& user, ViolationLog& log) {
+  // Without a quorum, a replica or an access node still answers with `commit_timeout`.
+  EpochSet enforced = user.usable - get_contained_epochs(user.exemptions.quorum_times);
+  enforced |= user.enforced;
   for (const Exchange& exchange :
        boost::join(user.admission.exchanges, user.admission.unsent_requests)) {
-    visit_overdue_spans(user, exchange.get_wait(), log, [&](TimeSpan pending) {
+    visit_overdue_spans(user, exchange.get_wait(), enforced, log, [&](TimeSpan pending) {
       if (!has_replica_path_until_timeout(user, pending))
         return log.add_exemption(Exemption::no_replica_path);
       log.add_violation(
@@ -139,7 +142,7 @@ void check_admission_kept(const UserTimeline& user, ViolationLog& log) {
   for (const LinkRecord& link : user.records.links) {
     forgotten = forgotten - TimeSpan{link.start, link.end};
   }
-  visit_overdue_spans(user, forgotten, log, [&](TimeSpan span) {
+  visit_overdue_spans(user, forgotten, user.enforced, log, [&](TimeSpan span) {
     log.add_violation(ViolationKind::lost_admission,
                       {span.start, user.id, std::nullopt,
                        fmt::format("forgotten: admitted, but without any link or notice for {:.3f} "
