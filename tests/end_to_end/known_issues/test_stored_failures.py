@@ -28,3 +28,8 @@ def assert_disabled_tests_pass(program, directory, test_filter):
 @mark_known_issue("in and after a CPU shortage, single links last until their satellite sets")
 def test_cpu_shortage_loses_no_link(program):
     assert_disabled_tests_pass(program, "controller", "CpuShortageTest.DISABLED_NoLinkIsLost/*")
+
+
+@mark_known_issue("a change at a planned takeover misplaces an outage; timing can hide it")
+def test_outages_are_misplaced_by_at_most_one_epoch(program):
+    assert_disabled_tests_pass(program, "registry", "*UsageAcrossTakeoversTest.DISABLED_*")
