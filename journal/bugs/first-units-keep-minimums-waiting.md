@@ -30,6 +30,7 @@ The same traces showed three causes of `slow_restore` after a short interruption
 - In 12000278, all satellites pause beside two cells. Idle users keep their silent links after a working turn, so they still recover twice.
 - The other `unserved_minimum` seeds add up single epochs: units that are freed just before a map, lower ranks that win a race, parts of split floors, and 7 epochs of a restarted node's silence.
 - In `uplink` 13000695, the suspended user's node has no full beam, so it sends no fast probes, and misses a cut of 153 ms.
+- In `several` 13000235, a cut satellite wakes and grants a first unit before its first probe has timed out. That void unit ends the recovery.
 - In `several` 13000089, a hold starts 3 ms after the node has sent a link's removal, and 2 ms before that arrives.
 
 **Tests.** `former_seeds/first_units_count_as_spare` and `hold_voids_a_first_unit`; `RecoveryQueueTest.NodeThatKeepsAnnouncingItsCutCausesOneRecovery` and `FirstUnitEndsTheLinkToASilentNode`.

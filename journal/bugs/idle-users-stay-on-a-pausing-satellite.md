@@ -44,6 +44,11 @@ Each return had restarted the attempts of waiting users, which therefore never r
 The first version displaced three single-link minimums when they returned to the node. Its maps still left 150 ms early, so one replaced the waiting link's grant before the old link had freed the slot.
 A terminal now keeps a durable floor until that advance is under 85 ms.
 
+On real processes, the first case had 8,904 `slow_restore` before, and none afterwards with one link or three. Of 70 random series of pauses from 100 to 720 ms, 30 failed before, and 10 afterwards.
+
+**Not fixed.** Those 10 have pauses of 100 to 180 ms, which leave no gap of two epochs. The CPU delays of healthy nodes leave gaps of that length too, so a lower threshold needs measurements on real processes.
+`known_failures/short_pauses_keep_maps_punctual` is expected to fail.
+
 **Cost.** One node that keeps pausing makes the idle users that keep a standby on it request turns elsewhere after each pause.
 
 ## Tests
