@@ -55,6 +55,15 @@ std::int64_t get_max_beam_rate_bps(const Identity& self) {
                       self.network.get_bandwidth(self.id));
 }
 
+/// A network can define a payload that no satellite has.
+bool has_bent_pipe_satellites(const Network& network) {
+  if (!has_bent_pipes(network)) return false;
+  for (std::size_t index = 0; index < network.get_access_node_count(); ++index) {
+    if (is_bent_pipe(network, to_id<AccessNodeId>(index))) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 // One epoch later, other gateways would have leased the epoch after this one's lease as shares.
@@ -76,6 +85,7 @@ const std::vector<GatewayId>& GatewayLeases::get_reachable_gateways(Epoch epoch)
   const Epoch start_epoch = get_interval_start(epoch);
   const auto [entry, is_new] = reachable_gateways_.try_emplace(start_epoch);
   if (is_new) {
+    shares_gateways_with_bent_pipes_ = has_bent_pipe_satellites(self_.network);
     entry->second = is_bent_pipe_
                         ? list_reachable_gateways(self_.network, self_.id, start_epoch)
                         : rank_gateways(self_.network, self_.id, get_epoch_start(start_epoch));
@@ -438,11 +448,11 @@ void GatewayLeases::add_demands(Epoch epoch, Demands& demands) {
     offers.push_back({self_.network.get_gateway(gateway).zone,
                       std::min(contact.floor_capacity_bps, get_capacity_bps(gateway)),
                       contact.demand.get_floor_bps(), contact.portion, contact.preempting_bps,
-                      contact.demand.get_held_bps()});
+                      contact.demand.get_held_bps(), contact.has_partial_standby});
   }
   add_preempted_capacity(demand_, offers);
-  for (auto gateway = gateways.begin();
-       const CapacityDemand& part : split_demand(demand_, offers, has_bent_pipes(self_.network))) {
+  for (auto gateway = gateways.begin(); const CapacityDemand& part : split_demand(
+                                            demand_, offers, shares_gateways_with_bent_pipes_)) {
     CapacityDemand& demand = demands[*gateway++];
     PriorityRates priority_bps;
     std::ranges::transform(demand.priority_bps, part.priority_bps, priority_bps.begin(),

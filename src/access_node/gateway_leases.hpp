@@ -98,6 +98,7 @@ class GatewayLeases {
   Identity self_;
   Epoch renewal_epochs_;
   bool is_bent_pipe_;
+  bool shares_gateways_with_bent_pipes_ = false;  ///< As of the newest interval.
   std::int64_t feeder_bps_;
   std::map<Epoch, std::vector<GatewayId>> reachable_gateways_;  ///< By the start of the interval.
   std::map<GatewayId, Contact> contacts_;

@@ -19,8 +19,8 @@ std::int64_t scale_rate(std::int64_t rate_bps, double share) {
   return static_cast<std::int64_t>(std::ceil(static_cast<double>(rate_bps) * share));
 }
 
-std::vector<std::int64_t> split_floors(std::int64_t floor_bps, std::span<const GatewayOffer> offers,
-                                       bool balances_floors) {
+std::vector<std::int64_t> split_floors(std::int64_t floor_bps,
+                                       std::span<const GatewayOffer> offers) {
   std::vector<std::int64_t> parts_bps(offers.size());
   const auto get_room = [&](std::size_t index) {
     return offers[index].floor_capacity_bps - parts_bps[index];
@@ -47,14 +47,27 @@ std::vector<std::int64_t> split_floors(std::int64_t floor_bps, std::span<const G
     floor_bps -= added_bps;
     room_sum = std::max(room_sum - room, 1.0);
   }
-  if (balances_floors && get_room(indexes.back()) > min_room_ratio * get_room(indexes.front())) {
-    const std::int64_t moved_bps =
-        std::clamp<std::int64_t>(get_room(indexes.back()), 0, parts_bps[indexes.front()]) /
-        move_divisor;
-    parts_bps[indexes.front()] -= moved_bps;
-    parts_bps[indexes.back()] += moved_bps;
-  }
   return parts_bps;
+}
+
+/// A bent pipe can have no other gateway for its floors, or for their standby capacity.
+void balance_floors(std::span<const GatewayOffer> offers, std::vector<std::int64_t>& floors_bps) {
+  const bool has_full_standby = !std::ranges::all_of(offers, &GatewayOffer::has_partial_standby);
+  const auto get_room = [&](std::size_t index) {
+    return has_full_standby && offers[index].has_partial_standby
+               ? 0
+               : offers[index].floor_capacity_bps - floors_bps[index];
+  };
+  std::vector<std::size_t> indexes(offers.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  for (const std::size_t source : indexes) {
+    const std::size_t target = std::ranges::max(indexes, {}, get_room);
+    if (get_room(target) <= min_room_ratio * get_room(source)) continue;
+    const std::int64_t moved_bps =
+        std::clamp<std::int64_t>(get_room(target), 0, floors_bps[source]) / move_divisor;
+    floors_bps[source] -= moved_bps;
+    floors_bps[target] += moved_bps;
+  }
 }
 
 /// Returns the parts of `floors_bps` that are held. Like floors, they stay where they are.
@@ -65,8 +78,7 @@ std::vector<std::int64_t> split_held_floors(const CapacityDemand& demand,
   std::vector<GatewayOffer> parts;
   for (std::size_t index = 0; index < offers.size(); ++index)
     parts.push_back({.floor_capacity_bps = floors_bps[index], .floor_bps = offers[index].held_bps});
-  std::vector<std::int64_t> held_bps =
-      split_floors(demand.get_held_bps(), parts, /*balances_floors=*/false);
+  std::vector<std::int64_t> held_bps = split_floors(demand.get_held_bps(), parts);
   std::ranges::transform(held_bps, floors_bps, held_bps.begin(), std::ranges::min);
   return held_bps;
 }
@@ -105,8 +117,8 @@ std::vector<CapacityDemand> split_demand(const CapacityDemand& demand,
     double capacity = 0;
     std::int64_t floor_bps = 0;
   };
-  const std::vector<std::int64_t> floors_bps =
-      split_floors(demand.get_floor_bps(), offers, balances_floors);
+  std::vector<std::int64_t> floors_bps = split_floors(demand.get_floor_bps(), offers);
+  if (balances_floors) balance_floors(offers, floors_bps);
   const std::vector<std::int64_t> held_bps = split_held_floors(demand, offers, floors_bps);
   // Standby capacity must be where `split_floors` would move the floors of a failed gateway.
   const auto get_capacity = [&](std::size_t index) {

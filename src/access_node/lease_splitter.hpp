@@ -18,6 +18,7 @@ struct GatewayOffer {
   double elastic_portion = 1;      ///< Relative to the other gateways.
   PriorityRates preempting_bps{};  ///< See `FloorCapacity`.
   std::int64_t held_bps = 0;       ///< The part of `floor_bps` that was held.
+  bool has_partial_standby = false;
 };
 
 /// Raises the floor capacities of `offers` by what the priorities of `demand` need of other nodes'
@@ -26,8 +27,8 @@ void add_preempted_capacity(const CapacityDemand& demand, std::span<GatewayOffer
 
 /// Returns one demand for each of `offers`. Floors stay where they fit, because nodes that all
 /// moved to the same free capacity would lose what they had. Further floors go in proportion to
-/// that capacity. With `balances_floors`, a few leave a gateway that has much less of it than
-/// another.
+/// that capacity. With `balances_floors`, a few leave each gateway that has much less of it than
+/// another, or too little for all standby capacity.
 ///
 /// The others have standby capacity for the held floors of any one zone or, with one zone, of any
 /// one gateway.

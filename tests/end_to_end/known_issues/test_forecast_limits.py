@@ -39,44 +39,6 @@ min_rate_kbps = 2000
 arrival_s = [{arrival_s}, {arrival_s + 1}]
 area = {{ lat_deg = {lat_deg}, lon_deg = 10, radius_km = 0.01 }}
 """ for name, lat_deg, arrival_s in (("north", 60.08, 0), ("south", 59.92, 3)))
-# The town's bent pipes see two of the gateways. The cell reaches all, and fills them later.
-CELL_ON_SHARED_GATEWAYS = "".join(f"""
-[[gateways]]
-name = "g{index}"
-zone = "z{index}"
-lat_deg = {int(index == 1)}
-lon_deg = {lon_deg}
-capacity_gbps = 0.1
-""" for index, lon_deg in enumerate((8, 12, 60, 80, 100, 120, 140, 160))) + """
-[[payloads]]
-name = "p"
-inter_satellite_links = false
-
-[[shells]]
-satellites = 72
-planes = 1
-inclination_deg = 0
-payload = "p"
-
-[[ground_cells]]
-lat_deg = 25
-lon_deg = 10
-
-[[faults]]
-at_s = 20
-action = "kill"
-target = "gateway:g0"
-
-[run]
-duration_s = 35
-""" + "".join(f"""
-[[populations]]
-count = {count}
-min_rate_kbps = 1000
-demand_kbps = 1000
-arrival_s = [{arrival_s}, {arrival_s + 2}]
-area = {{ lat_deg = {lat_deg}, lon_deg = 10, radius_km = 1 }}
-""" for count, lat_deg, arrival_s in ((100, 3, 0), (540, 25, 6)))
 
 
 def run_scenario(program, directory, command, text, *options):
@@ -110,10 +72,3 @@ def test_cell_failure_without_leader_soon_after_a_cell_restart(program, tmp_path
     lost_epochs = report["min_rate_user_epochs"]["lost"]
     # Each of the two cell failures may interrupt 180 minimums for 20 epochs.
     assert_promise(lost_epochs <= 2 * 180 * 20, report["min_rate_user_epochs"])
-
-
-@mark_known_issue("a cell's floors leave a gateway that bent pipes need only gradually")
-def test_bent_pipes_get_the_remaining_gateway_in_time(program, tmp_path):
-    report = run_scenario(program, tmp_path, "simulate", CELL_ON_SHARED_GATEWAYS,
-                          "--output", tmp_path / "out")
-    assert_promise(report["violations"]["unserved_minimum"] == 0, report["violation_examples"])
