@@ -57,7 +57,7 @@ The program follows a [takeover](../docs/machines.md#takeover) by itself. `skyle
 | Demand | Limits it, and the cap of a claim, to the maximum rate |
 | Rate | Passes 5,000 datagrams per second, after a burst of 2,000 |
 
-Records count a demand that the program sets itself as downlink, and ignore it while the API sets `uplink_demand_bps`.
+Records count the demand that the program [states in its polls](bugs/outside-demand-is-overwritten.md).
 
 A [datagram](../src/terminal_transport/outside_channel.cpp) is encrypted with XChaCha20-Poly1305. Both ends draw an identifier at their start and count their datagrams, so none can be replayed, and an overtaken one is lost.
 The relay sends only to the enrolled address. The cluster stores only the program's [public key](bugs/outside-host-key-in-backup.md).

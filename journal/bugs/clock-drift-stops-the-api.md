@@ -13,13 +13,14 @@ Time requests suffer the same delay, so the nodes' own clocks never see the erro
 | Decision | Reason |
 |---|---|
 | Only an error that the probes' bounds prove, above 2 ms, is corrected | A slow launcher or an asymmetric path must not move a clock. An error below the one-way delay stays |
-| The median, and of two halves the later one | One bad clock moves nobody else, and two machines do not chase each other |
+| The median. Of two halves the first host's, or above 250 ms the later one | One bad clock of three moves nobody else. At first the later half always counted, and a second model tester let a fast clock pull a correct first machine 4 s ahead |
 | A slew of 1 in 8 | chrony's default is 1 in 12. Time never moves back, because grant versions are epochs |
 | A step forward above 250 ms | For the nodes it is a pause, which a suspension was |
-| Above 10 s, a majority of the clocks that were ever in use, of at least two and of half of all machines | [A machine that started alone](first-machine-overrides-cluster-time.md) can be hours ahead |
+| Above 10 s, a majority of the clocks that were ever in use, and at least two. Unless they all once agreed with this clock, also half of all machines | [A machine that started alone](first-machine-overrides-cluster-time.md) can be hours ahead |
 | Shared memory instead of a command | A paused node would get a command late, and then step back |
 
 **Not fixed.** A machine that is far ahead needs eight times its lead to return. Without that majority, as on two machines, a suspension of over 10 s needs `down` and `up` on that machine. Clocks drift freely during a partition.
+A resumed machine can answer reads from its expired lease as current until a probe has corrected its clock; that is older than this fix, and showed in 7 of 7 suspensions.
 
 **Cost.** One shared page per machine, and five loads per reading of the clock, only with `--host`.
 

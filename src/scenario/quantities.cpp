@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/regex.hpp>
+#include <iterator>
+#include <sstream>
 
 #include "scenario/text_file.hpp"
 
@@ -56,6 +58,18 @@ const Unit* find_stated_unit(std::string_view key, const std::string& heading) {
 bool states_downlink(const std::string& heading) {
   static const boost::regex downlink(R"( (downlink|download|downstream|down|forward|dl|rx) )");
   return boost::regex_search(split_words(heading), downlink);
+}
+
+/// True if `text` has a word that is no direction, unit or term for a rate, as a title does.
+bool is_free_text(std::string_view key, const std::string& text) {
+  static const boost::regex term(
+      "[kmg]?(b|bytes?)|s|sec|per|in|link|path|rates?|speed|bandwidth|capacity|radius|"
+      "(min|max)(imum)?|cir|mir|committed|guaranteed");
+  std::istringstream words(split_words(text));
+  return std::any_of(std::istream_iterator<std::string>(words), {}, [&](const std::string& word) {
+    return !states_uplink(word) && !states_downlink(word) && !find_stated_unit(key, word) &&
+           !boost::regex_match(word, term);
+  });
 }
 
 [[noreturn]] void reject_heading(const Column& column, const std::string& heading,
@@ -146,6 +160,7 @@ const Unit& find_column_unit(const Column& column, const std::string& heading,
 
 void check_column_label(const Column& column, const std::string& heading, const std::string& label,
                         bool is_inherited, std::string_view location) {
+  if (is_free_text(column.key, label)) return;
   if (is_inherited && (states_uplink(heading) || states_downlink(heading))) return;
   const bool is_uplink = states_uplink(column.key);
   const Unit* const unit = find_stated_unit(column.key, label);

@@ -44,25 +44,32 @@ const terminal::Terminal* OutsideFilter::find_active_terminal(UserId user) const
   return terminal.is_active() ? &terminal : nullptr;
 }
 
-/// A report has only the paired rate, from which the two directions cannot be restored.
-void OutsideFilter::state_demand(const terminal::Terminal& terminal, std::uint32_t paired_bps) {
-  const std::optional<wire::Customer> row = rows_.find_row(terminal.user);
-  if (!row || row->uplink_demand_bps() > 0) return;
+DuplexRate OutsideFilter::get_row_demand(UserId user) const {
+  const wire::Customer row = rows_.find_row(user).value();
+  return {row.demand_bps(), row.uplink_demand_bps()};
+}
+
+void OutsideFilter::state_demand(UserId user, DuplexRate demand) {
+  if (!find_active_terminal(user)) return;
+  stated_demands_[user] = {demand, get_row_demand(user)};
+  terminals_.set_demand(user, demand.downlink_bps, demand.uplink_bps);
+}
+
+/// A report precedes the poll that states the same demand, and has only the paired rate.
+void OutsideFilter::infer_demand(const terminal::Terminal& terminal, std::uint32_t paired_bps) {
+  const DuplexRate row_demand = get_row_demand(terminal.user);
+  if (row_demand.uplink_bps > 0) return;
   // Every terminal reports at least its paired minimum, whatever it offers.
-  const std::uint32_t demand_bps = paired_bps > terminal.admission.terms.min_rate_bps
-                                       ? paired_bps
-                                       : std::min(paired_bps, row->demand_bps());
-  stated_demands_[terminal.user] = {demand_bps, row->demand_bps()};
-  terminals_.set_demand(terminal.user, demand_bps);
+  state_demand(terminal.user, {paired_bps > terminal.admission.terms.min_rate_bps
+                                   ? paired_bps
+                                   : std::min(paired_bps, row_demand.downlink_bps)});
 }
 
 void OutsideFilter::restore_stated_demand(UserId user) {
   const auto stated = stated_demands_.find(user);
   if (stated == stated_demands_.end()) return;
-  const std::optional<wire::Customer> row = rows_.find_row(user);
-  if (row && find_active_terminal(user) && row->uplink_demand_bps() == 0 &&
-      row->demand_bps() == stated->second.row_demand_bps) {
-    terminals_.set_demand(user, stated->second.demand_bps);
+  if (find_active_terminal(user) && get_row_demand(user) == stated->second.row_demand) {
+    state_demand(user, stated->second.demand);
   } else {
     stated_demands_.erase(stated);
   }
@@ -119,7 +126,7 @@ bool OutsideFilter::filter_uplink(const wire::Uplink& uplink, Time now, wire::Up
     for (const terminal::LostNode& lost : terminal->lost_nodes)
       report.lost_nodes.push_back(lost.node);
     append_row(*filtered_batch.mutable_reports(), report);
-    if (report.demand_bps != terminal->demand_bps) state_demand(*terminal, report.demand_bps);
+    if (report.demand_bps != terminal->demand_bps) infer_demand(*terminal, report.demand_bps);
   }
   filtered.set_region(uplink.region());
   filtered.set_terminal_host(uplink.terminal_host());

@@ -19,19 +19,22 @@ class OutsideFilter {
   /// Returns the message to send to `node`, or nothing if `payload` is malformed or not permitted.
   std::optional<wire::Message> filter_message(AccessNodeId node, std::string_view payload,
                                               Time now);
+  /// Has no effect unless `user` is an active terminal of this host.
+  void state_demand(UserId user, DuplexRate demand);
   /// Call after a row of `user` has reset its copy's demand. The demand that the program has stated
   /// lasts until the row's demand changes, or the admission ends.
   void restore_stated_demand(UserId user);
 
  private:
   struct StatedDemand {
-    std::uint32_t demand_bps = 0;
-    std::uint32_t row_demand_bps = 0;  ///< At the time of the statement.
+    DuplexRate demand;
+    DuplexRate row_demand;  ///< At the time of the statement.
   };
 
   /// Returns null unless `user` is a customer of this host that has or requests an admission.
   const terminal::Terminal* find_active_terminal(UserId user) const;
-  void state_demand(const terminal::Terminal& terminal, std::uint32_t paired_bps);
+  DuplexRate get_row_demand(UserId user) const;
+  void infer_demand(const terminal::Terminal& terminal, std::uint32_t paired_bps);
   bool filter_uplink(const wire::Uplink& uplink, Time now, wire::Uplink& filtered);
   /// Returns the lowest CQI that `terminal` has a reason to claim on `beam`, or 0 without a signal.
   Cqi find_min_cqi(const terminal::Terminal& terminal, AccessNodeId node, BeamIndex beam,

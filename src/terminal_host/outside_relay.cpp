@@ -134,6 +134,9 @@ void OutsideRelay::answer_poll(const rpc::Ticket& ticket, const std::string& req
   if (!poll.ParseFromString(request)) return endpoint_.reject_call(ticket);
   contact_time_ = environment_.context.get_time();
   set_connected(poll.runs_terminals());
+  for (const wire::OutsideDemand& demand : poll.demands())
+    filter_.state_demand(to_id<UserId>(demand.user()),
+                         {demand.downlink_bps(), demand.uplink_bps()});
 
   wire::OutsidePage page;
   const std::size_t offset = poll.network_version() == network_version_

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration poll_interval = epoch_duration;
 /// A flood of datagrams must not starve the timers.
 constexpr int max_datagrams_per_step = 1024;
+constexpr int max_demands_per_poll = 50;
 
 bool has_other_demand(const wire::Customer& row, const wire::Customer& previous) {
   return row.demand_bps() != previous.demand_bps() ||
@@ -89,13 +90,33 @@ void OutsideHost::run_step(Duration max_wait) {
   terminals_->handle_timer();
 }
 
+void OutsideHost::add_changed_demands() {
+  poll_.clear_demands();
+  if (!terminals_) return;
+  for (const auto& [user, row] : customers_) {
+    if (!terminals_->get_terminal(user).is_active()) continue;
+    const DuplexRate demand = terminals_->get_demand(user);
+    const auto [stated, is_new] = stated_demands_.try_emplace(user, demand);
+    if (std::exchange(stated->second, demand) == demand && !is_new) continue;
+    wire::OutsideDemand& entry = *poll_.add_demands();
+    entry.set_user(to_index(user));
+    entry.set_downlink_bps(demand.downlink_bps);
+    entry.set_uplink_bps(demand.uplink_bps);
+    if (poll_.demands_size() == max_demands_per_poll) return;
+  }
+}
+
 void OutsideHost::start_poll() {
   next_poll_time_ = infinite_time;
+  add_changed_demands();
   endpoint_.start_call(address_, poll_.SerializeAsString(), [this](const auto& reply) {
     const auto page = rpc::parse_reply<wire::OutsidePage>(reply);
-    const bool is_current = page && page->has_all_rows() && page->has_whole_network();
+    const bool is_current = page && page->has_all_rows() && page->has_whole_network() &&
+                            poll_.demands_size() < max_demands_per_poll;
     next_poll_time_ = get_time() + (is_current ? poll_interval : Duration::zero());
-    if (page) handle_page(*page);
+    if (page) return handle_page(*page);
+    for (const wire::OutsideDemand& demand : poll_.demands())
+      stated_demands_.erase(to_id<UserId>(demand.user()));
   });
 }
 
@@ -176,6 +197,7 @@ void OutsideHost::add_network_chunk(const wire::OutsidePage& page) {
 void OutsideHost::apply_row(const wire::Customer& row, bool has_new_demand) {
   const auto user = to_id<UserId>(row.user());
   TerminalGroup& terminals = get_terminals();
+  stated_demands_.erase(user);
   terminals.extend_users(user);
   const bool was_active = terminals.get_terminal(user).is_active();
   terminals.manage_admission(user);

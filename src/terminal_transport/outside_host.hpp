@@ -38,6 +38,7 @@ class OutsideHost {
  private:
   void run_step(Duration max_wait);
   void start_poll();
+  void add_changed_demands();
   void handle_page(const wire::OutsidePage& page);
   void add_network_chunk(const wire::OutsidePage& page);
   void adopt_feed();
@@ -56,6 +57,7 @@ class OutsideHost {
   std::optional<std::map<UserId, wire::Customer>> feed_rows_ = std::map<UserId, wire::Customer>();
   std::optional<Network> earlier_network_;  ///< Of that relay, if it precedes `network_`.
   Radio* radio_ = nullptr;
+  std::map<UserId, DuplexRate> stated_demands_;  ///< Since the last row of each user.
   std::optional<Network> network_;
   std::map<UserId, wire::Customer> customers_;
   std::optional<TerminalGroup> terminals_;

@@ -60,7 +60,14 @@ TEST(ClockDriftTest, SlowProbeProvesNoError) {
   EXPECT_EQ(estimate_error({}), 0s);
 }
 
-TEST(ClockDriftTest, LaterOfTwoClocksCounts) {
+TEST(ClockDriftTest, SecondOfTwoMachinesFollowsTheDriftOfTheFirst) {
+  for (const Duration offset : {-80ms, 80ms}) {
+    EXPECT_EQ(estimate_error({ClockBounds{}, make_bounds(offset)}), 0s);
+    EXPECT_EQ(estimate_error({make_bounds(offset), ClockBounds{}}), offset);
+  }
+}
+
+TEST(ClockDriftTest, LaterOfTwoClocksCountsAfterASuspension) {
   EXPECT_EQ(estimate_error({ClockBounds{}, make_bounds(3s), std::nullopt}), 3s);
   EXPECT_EQ(estimate_error({ClockBounds{}, make_bounds(-3s), std::nullopt}), 0s);
 }

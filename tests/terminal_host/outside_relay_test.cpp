@@ -61,12 +61,11 @@ class OutsideRelayTest : public GroupFixture {
     send_poll();
   }
 
-  void send_poll() {
+  void send_poll(wire::OutsidePoll poll = {}) {
     MemoryContext calls([this] { return context.now; },
                         [this](const Envelope&, std::string_view payload) {
                           relay->handle_datagram(seal_message(call_channel, std::string(payload)));
                         });
-    wire::OutsidePoll poll;
     poll.set_runs_terminals(true);
     rpc::Endpoint(calls, outside_address).start_call({}, poll.SerializeAsString(), {});
   }
@@ -361,6 +360,14 @@ TEST_F(OutsideRelayTest, ReportOfAnUplinkMinimumIsNoDownlinkDemand) {
   relay_report({.user = user, .demand_bps = 1'000'000});
   relay_report({.user = user, .demand_bps = terms.min_rate_bps});
   EXPECT_EQ(group.get_demand(user).downlink_bps, 0);
+  wire::OutsidePoll poll;
+  wire::OutsideDemand& demand = *poll.add_demands();
+  demand.set_user(to_index(user));
+  demand.set_downlink_bps(terms.min_rate_bps);
+  poll.add_demands()->set_user(UINT32_MAX);
+  send_poll(poll);
+  relay_report({.user = user, .demand_bps = terms.min_rate_bps});
+  EXPECT_EQ(group.get_demand(user).downlink_bps, terms.min_rate_bps);
 }
 
 TEST_F(OutsideRelayTest, ProgramThatReturnsGetsNewMapSessions) {

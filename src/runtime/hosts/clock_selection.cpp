@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/timing.hpp"
+
 namespace skylease::runtime {
 namespace {
 
@@ -69,8 +71,13 @@ Duration estimate_clock_error(const std::vector<std::optional<ClockBounds>>& clo
   for (const std::optional<ClockBounds>& clock : clocks) {
     if (clock) answers.push_back(*clock);
   }
-  const Duration error =
-      find_proven_error(answers, (answers.size() + 1) / 2, answers.size() / 2 + 1);
+  if (answers.empty()) return {};
+  Duration error = find_proven_error(answers, (answers.size() + 1) / 2, answers.size() / 2 + 1);
+  if (answers.size() % 2 == 0 && error <= max_clock_error) {
+    std::vector<ClockBounds> votes = answers;
+    votes.push_back(answers.front());
+    error = find_proven_error(votes, votes.size() / 2 + 1, votes.size() / 2 + 1);
+  }
   if (std::chrono::abs(error) <= max_error_without_majority) return error;
   const std::size_t majority_count =
       std::max({clocks.size() / 2 + 1, (host_count + 1) / 2, std::size_t{2}});

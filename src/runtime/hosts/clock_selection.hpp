@@ -33,8 +33,9 @@ struct ClockBounds {
 };
 
 /// Returns what this machine's clock must gain to reach the median of `clocks`, or 0 unless they
-/// prove an error. They are the clocks that are or were in use, without a value for a silent
-/// machine. Of two halves, the one that is behind corrects its clock.
+/// prove an error. They are the clocks that are or were in use, in the order of the hosts, without
+/// a value for a silent machine. Of two halves, that of the first host counts, or the later one
+/// after a suspension. A large error needs the votes of half of `host_count`.
 Duration estimate_clock_error(const std::vector<std::optional<ClockBounds>>& clocks,
                               std::size_t host_count);
 

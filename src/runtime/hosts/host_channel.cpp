@@ -2,6 +2,10 @@
 
 #include <fcntl.h>
 
+#include <ranges>
+
+#include "core/timing.hpp"
+
 namespace skylease::runtime {
 namespace {
 
@@ -183,12 +187,13 @@ void HostChannel::add_clock_sample(std::size_t host_index, const wire::ClockProb
   if (!probe.is_clock_in_use()) return;
   LatestSample& latest =
       latest_samples_.try_emplace(host_index, sample, now, round_trip).first->second;
-  latest = {sample, now, std::min(latest.min_round_trip, round_trip)};
+  latest = {sample, now, std::min(latest.min_round_trip, round_trip),
+            latest.has_agreed ||
+                std::chrono::abs(clock_.get_corrected_origin() - sample.origin) <= max_clock_error};
 }
 
 Duration HostChannel::estimate_own_clock_error() const {
   std::vector<std::optional<ClockBounds>> clocks;
-  if (is_clock_in_use_) clocks.emplace_back(ClockBounds{});
   const RunClock::Instant min_arrival =
       get_monotonic_instant() - max_round_trip - std::ssize(endpoints_) * probe_interval;
   for (const auto& [host_index, latest] : latest_samples_) {
@@ -198,7 +203,15 @@ Duration HostChannel::estimate_own_clock_error() const {
     const Duration max_error = latest.sample.round_trip / 2;
     bounds = {offset - max_error, offset + max_error, latest.min_round_trip / 2};
   }
-  return estimate_clock_error(clocks, endpoints_.size());
+  if (is_clock_in_use_) {
+    clocks.insert(clocks.begin() + std::distance(latest_samples_.begin(),
+                                                 latest_samples_.lower_bound(own_index_)),
+                  ClockBounds{});
+  }
+  // Clocks that all agreed with this one did not start with another time.
+  const bool have_all_agreed =
+      std::ranges::all_of(latest_samples_ | std::views::values, &LatestSample::has_agreed);
+  return estimate_clock_error(clocks, have_all_agreed ? clocks.size() : endpoints_.size());
 }
 
 std::optional<ClockEstimate> HostChannel::get_clock_estimate(std::size_t host_index) const {

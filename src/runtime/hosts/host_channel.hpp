@@ -66,6 +66,7 @@ class HostChannel {
     ClockSample sample;
     RunClock::Instant arrival;
     Duration min_round_trip{};
+    bool has_agreed = false;  ///< With this machine's clock, at any time.
   };
 
   void merge_heartbeat(std::size_t host_index, const wire::ClockProbe& probe);
