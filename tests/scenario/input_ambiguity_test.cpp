@@ -81,6 +81,9 @@ TEST_F(InputAmbiguityTest, SecondHeaderRowMustAgreeWithTheHeadings) {
   }
   for (const char* header :
        {"Site,,,Uplink\nname,lat,lon,CIR up (kbps)", "Uplink survey,,,\nname,lat,lon,CIR (kbps)",
+        "Region,Houston TX\nname,lat,lon,min_rate_kbps",
+        "Period,up to March 2025,,\nname,lat,lon,min_rate_kbps",
+        "Exported,2025-01-01,by,Jan Bytenski\nname,lat,lon,min_rate_kbps",
         "Site,,,Downlink\nname,lat,lon,CIR (kbps)\n,deg,deg,kbit/s"}) {
     const std::string text = make_text(fmt::format("{}\nA,0,10,2", header));
     EXPECT_EQ(load_text(text).populations[0].listed_users.size(), 1) << header;
