@@ -20,7 +20,7 @@ Time requests suffer the same delay, so the nodes' own clocks never see the erro
 | Shared memory instead of a command | A paused node would get a command late, and then step back |
 
 **Not fixed.** A machine that is far ahead needs eight times its lead to return. Without that majority, as on two machines, a suspension of over 10 s needs `down` and `up` on that machine. Clocks drift freely during a partition.
-A resumed machine can answer reads from its expired lease as current until a probe has corrected its clock; that is older than this fix, and showed in 7 of 7 suspensions.
+A resumed machine can answer reads from its expired lease as current until a probe has corrected its clock; that is older than this fix, and showed in 7 of 7 suspensions (`known_issues/test_suspended_machine.py`). `CLOCK_BOOTTIME` would cover the suspensions that the kernel knows of, and was not tried.
 
 **Cost.** One shared page per machine, and five loads per reading of the clock, only with `--host`.
 

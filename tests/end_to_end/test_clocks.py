@@ -1,5 +1,6 @@
 """Restarts with wrong wall clocks, and monotonic clocks that drift."""
 
+import contextlib
 import mmap
 import struct
 import subprocess
@@ -58,6 +59,24 @@ def build_clock_library(directory, lag_s):
     return library
 
 
+@contextlib.contextmanager
+def restart_with_shifted_clock(host, directory, monkeypatch):
+    """Yields a function that sets the offset of the host's monotonic clock, in seconds."""
+    offset_path, library = directory / "offset", directory / "shifted_clock.so"
+    offset_path.write_bytes(bytes(8))
+    subprocess.run(["cc", "-shared", "-fPIC", f'-DOFFSET_PATH="{offset_path}"', "-xc", "-", "-o",
+                    library], input=SHIFTED_CLOCK_SOURCE, text=True, check=True)
+    host.run_command("down")
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(library))
+        host.start_cluster()
+    with open(offset_path, "r+b") as file, mmap.mmap(file.fileno(), 8) as memory:
+        def set_offset(offset_s):
+            memory[:] = struct.pack("q", round(offset_s * 1e9))
+
+        yield set_offset
+
+
 def test_status_lists_an_isolated_gateway_until_its_clock_is_confirmed(program, tmp_path):
     with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
         cluster.start_cluster()
@@ -102,18 +121,10 @@ def test_first_host_adopts_the_time_of_running_hosts(serving_hosts, tmp_path, mo
 @pytest.mark.parametrize("offset_s", [1, -1])
 def test_machine_whose_clock_drifts_keeps_the_time_of_the_others(
         serving_hosts, tmp_path, monkeypatch, offset_s):
-    offset_path, library = tmp_path / "offset", tmp_path / "shifted_clock.so"
-    offset_path.write_bytes(bytes(8))
-    subprocess.run(["cc", "-shared", "-fPIC", f'-DOFFSET_PATH="{offset_path}"', "-xc", "-", "-o",
-                    library], input=SHIFTED_CLOCK_SOURCE, text=True, check=True)
     drifting_host, other_host = serving_hosts["a"], serving_hosts["b"]
-    drifting_host.run_command("down")
-    with monkeypatch.context() as patch:
-        patch.setenv("LD_PRELOAD", str(library))
-        drifting_host.start_cluster()
-    with open(offset_path, "r+b") as file, mmap.mmap(file.fileno(), 8) as memory:
+    with restart_with_shifted_clock(drifting_host, tmp_path, monkeypatch) as set_offset:
         for step in range(1001):
-            memory[:] = struct.pack("q", offset_s * step * 1_000_000)
+            set_offset(offset_s * step / 1000)
             time.sleep(0.005)
 
     def do_clocks_agree():
