@@ -11,3 +11,5 @@
 **Cost.** An access node keeps a bounded number of overdue batches for 1 s.
 
 **Test.** `test_request_without_replicas.py`.
+
+**Not fixed.** The stricter `check` showed that an admitted user's repeated request still gets no answer (`known_failures/repeated_request_without_controllers.toml`). Its terminal would void a `commit_timeout`, because that sequence number has a committed answer.
