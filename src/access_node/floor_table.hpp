@@ -145,6 +145,8 @@ class FloorTable {
   std::vector<ClaimResult> list_backhaul_preemptions(Epoch epoch, const Placement& placement) const;
   /// Also lists the floors that a falling budget is about to end.
   std::vector<ClaimResult> list_backhaul_notices(Epoch epoch, const Placement& placement) const;
+  /// Returns the copies whose secured leases would let the claimed minimums start.
+  std::vector<UserId> list_copies_needed_by_claims() const;
   void end_held_floor(UserId user);
 
   boost::unordered_flat_map<UserId, Entry> entries_;

@@ -108,6 +108,25 @@ std::vector<UserId> FloorTable::preempt_for_backhaul(Epoch epoch, const Placemen
     if (preemption.delay_epochs == 0) users.push_back(preemption.user);
   }
   for (const UserId user : users) end_held_floor(user);
+  for (const UserId user : list_copies_needed_by_claims()) {
+    end_held_floor(user);
+    users.push_back(user);
+  }
+  return users;
+}
+
+std::vector<UserId> FloorTable::list_copies_needed_by_claims() const {
+  std::int64_t claimed_bps = 0;
+  for (const UserId user : requesting_users_) {
+    const Entry& entry = entries_.at(user);
+    if (entry.rank.kind == FloorKind::confirmed && entry.held.is_empty())
+      claimed_bps += get_floor_bps(entry.requested);
+  }
+  if (claimed_bps == 0 || claimed_bps > rates_->secured_bps) return {};
+  std::vector<UserId> users = rates_->list_cuts(rates_->secured_bps - claimed_bps, false);
+  std::erase_if(users, [&](UserId user) { return entries_.at(user).held.is_empty(); });
+  const auto is_copy = [&](UserId user) { return entries_.at(user).rank.kind == FloorKind::copy; };
+  if (!std::ranges::all_of(users, is_copy)) users.clear();
   return users;
 }
 

@@ -281,6 +281,8 @@ void RateLimiter::apply_targets(std::int64_t awaited_bps, std::span<Link* const>
     link.allowance_bps += added_bps;
     spare_bps -= added_bps;
   };
+  // Each turn leaves a rate in quarantine, so turns would take the awaited rate in every epoch.
+  if (!turns.empty()) spare_bps -= awaited_bps;
   for (Link* link : turns) raise_allowance(*link, 1);
   for (const int max_units : {1, units_per_beam}) {
     for (Link& link : links_) raise_allowance(link, max_units);

@@ -169,6 +169,36 @@ TEST_F(RateLimiterTest, QuarantinedRatesGoToTheOldestTurns) {
   }
 }
 
+TEST_F(RateLimiterTest, TurnsLeaveTheRateOfAWaitingFloor) {
+  tunables_.best_effort_grant_epochs = 3;
+  LinkTable links(tunables_);
+  links.enable_rate_limit(tunables_);
+  links.set_budget(make_budget(40 * unit_bps), {40 * unit_bps});
+  const auto claim_link = [&](int user, ClaimKind kind, Floor floor, Epoch epoch) {
+    const Claim claim{.user = to_id<UserId>(user), .kind = kind, .floor = floor, .cap_units = 100};
+    links.apply_claim(claim, {.kind = FloorKind::confirmed, .user = claim.user}, epoch);
+  };
+  for (Epoch epoch = 1; epoch <= 25; ++epoch) {
+    // Arrivals put the ends of the quarantines into different epochs.
+    for (int index = 0; index < 10; ++index)
+      claim_link(static_cast<int>(10 * epoch) + index, ClaimKind::share, {0, test_cqi}, epoch);
+    if (epoch == 20) claim_link(0, ClaimKind::minimum, {1, test_cqi, 25}, epoch);
+    links.place_epoch(epoch, UINT8_MAX);
+  }
+  EXPECT_EQ(links.get_floors().get_entry(UserId{0}).held.unit_count, 25);
+}
+
+TEST_F(RateLimiterTest, ClaimedMinimumTakesTheLeaseOfACopy) {
+  FloorTable floors;
+  floors.set_backhaul({unlimited_bps}, make_budget(500 * unit_bps));
+  floors.hold_floor({.kind = FloorKind::copy, .user = UserId{1}}, {0, test_cqi, 400});
+  const Rank rank{.kind = FloorKind::confirmed, .user = UserId{2}};
+  floors.request_floor(rank, {1, test_cqi, 600}, std::nullopt);
+  EXPECT_TRUE(floors.preempt_for_backhaul(1, links_.get_placement()).empty());
+  floors.request_floor(rank, {1, test_cqi, 300}, std::nullopt);
+  EXPECT_EQ(floors.preempt_for_backhaul(1, links_.get_placement()), std::vector{UserId{1}});
+}
+
 TEST_F(RateLimiterTest, FloorLastsUntilTheEpochThatLacksItsRate) {
   claim_units(0, {0, test_cqi, 500}, 500);
   place_epoch();
@@ -219,6 +249,18 @@ TEST(LeaseSplitterTest, FullGatewayGetsNoMoreFloorsThanItCarries) {
       split_demand({.minimum_bps = 3000}, offers, /*balances_floors=*/false);
   EXPECT_EQ(parts[0].minimum_bps, 1000);
   EXPECT_EQ(parts[1].minimum_bps, 2000);
+}
+
+TEST(LeaseSplitterTest, StandbyCapacityLiesWhereTheFloorsWouldMove) {
+  std::vector<GatewayOffer> offers = {
+      {ZoneId{0}, 8000, 5000}, {ZoneId{1}, 13'000, 0}, {ZoneId{2}, 3400, 2600}};
+  const CapacityDemand demand{.minimum_bps = 7600};
+  const std::vector<CapacityDemand> before = split_demand(demand, offers, false);
+  const std::vector<CapacityDemand> after = split_demand(demand, std::span(offers).last(2), false);
+  for (const std::size_t index : {1, 2}) {
+    EXPECT_GE(before[index].minimum_bps + before[index].standby_bps + 1,
+              after[index - 1].minimum_bps);
+  }
 }
 
 TEST(GatewayContactTest, PredictionContinuesOnlyTheEndOfALease) {
