@@ -82,7 +82,7 @@ The answer gives one incarnation of the node a rate for each of the next epochs.
 | Order | A gateway leases | Epochs ahead |
 |---|---|---|
 | 1 | First units | 10 |
-| 2 | Minimums by priority. Within one, those that it already carries, then others | 10 |
+| 2 | Minimums by priority. Within one, held floors, then requested ones and copies; of each, those that it already carries first. For its first three epochs, a request [leaves the standby capacity](floor-leases.md#held-and-requested-floors) | 10 |
 | 3 | Standby capacity, and one unit per link | 8, or 7 while not all of it fits |
 | 4 | Other traffic, in proportion to the weights of the nodes' users. It leaves *headroom*: the floors of the largest node, and 0.5% | 8 |
 

@@ -55,3 +55,44 @@ On d0216bff, from seed 13000000. The realistic classes have no backhaul limits, 
 | Class | `small` | `backhaul` | `payloads` | `uplink` | `no-fault` | `single` | `several` |
 |---|---|---|---|---|---|---|---|
 | Failed | 0 of 1,000 | 1 of 1,000 | 2 of 1,000 | 1 of 1,000 | 3 of 600 | 1 of 600 | 5 of 400 |
+
+## Held and requested floors
+
+A later round traced the remaining failures in the same way. A request now says which part of its floors no map has yet.
+
+| Cause | Change |
+|---|---|
+| Second floors took the last epochs of a lease, one to three epochs before the held floors of a failed gateway asked for them | Held floors precede requested ones and copies. For three epochs, a request gets the last epochs only beside all standby capacity |
+| A failover waited for the gateway's next allocation, which leased one more epoch to others | More held floors than fit start an allocation at once |
+| Standby capacity was split by the gateways' capacities, but floors fail over by their room | Both use the room. Only held floors have standby capacity |
+| A new floor waited for its smallest part, at a full gateway | `startup_bps` asks each gateway for the other parts too, from unleased capacity |
+| While a gateway was silent, shares became second floors beyond the secured leases, and a lower rank ended at the gap | They need a secured lease then. So does every new copy |
+| Requested first units let other requests preempt before their leases existed | They do so only if they do not fit beside the held floors |
+
+Each row is a replay of the same scenarios, with further seeds. The scenarios were chosen because they failed, so the first row overstates the gain.
+
+| Version | Runs that failed |
+|---|---|
+| Before; 29 scenarios with 8 seeds | 82 of 232, 22 of them `uncaused_suspension` |
+| Precedence of held floors, with `startup_bps` for 8 epochs | 64 of 232, 37 of them `uncaused_suspension` |
+| The 7 scenarios with that counter: `startup_bps` for 10 epochs | 35 of 56 before, 24 after |
+| The same, and a refused floor is planned again | 3 of 56 |
+| The 22 others: standby capacity by room | 13 of 88 |
+| The same, and the signal of a silent gateway | 9 of 88 |
+
+**Fresh seeds gained little.** `backhaul` failed in 5 of 1,000 from 71000000 before. During the work it failed in 4 from 73000000, 5 from 74000000 and 3 from 75000000, where `payloads` failed in 4 and `uplink` in 2.
+Seed 75000301 of each class has no controller for 5.5 s, and also fails without backhaul limits. `bent-pipe` delivers 85.9% of its bound before and after.
+
+| Tried and removed | Result |
+|---|---|
+| Acknowledge 8 epochs after the plan, not 4 | 13 of 56 alone, and no gain beside planning a refused floor again |
+| No share ever becomes a floor without a secured lease | 26 of 186 with it, 22 without |
+| A node asks for no more standby capacity during a failover, so that it does not dilute that of nodes that notice later | 22 of 186 with it, 24 without. It fixed `payloads-backhaul` 71000019, but seed 2 of `standby_capacity_is_partial` failed; that was not traced |
+
+**Open.**
+
+- A share that becomes a floor beyond the secured leases can displace another at a known gap (`backhaul` 73000306). The credit for shares does the same where room only looks ample (`payloads` 75000078).
+- The leases of a new floor can take 11 epochs, and its acknowledgement waits for 7 (`backhaul` 73000956). A leader would have to hear when the floor is held. In 71000929, the acknowledgement skips that delay; not traced.
+- A terminal takes a first unit as working although its node's gateway has failed (`backhaul` 72000764 with `run.seed` 2).
+- A gateway leases a part of a floor, which is of no use (`zone_fails_while_floors_move`).
+- 420 users that take turns on 6 Mbit/s wait 1.2 s for each, which the search counts as unserved (`backhaul` 71000718).
