@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 
 #include "history/history_reader.hpp"
@@ -10,6 +11,8 @@ namespace skylease::fault_search {
 namespace {
 
 constexpr double min_availability = 0.9999;
+/// After a fault or a CPU shortage, the windows need this long to grow again.
+constexpr Duration max_refusal_delay = 20s;
 
 void add_failure(CheckResult& result, const std::string& counter, std::uint64_t count,
                  std::string description) {
@@ -33,16 +36,25 @@ std::set<UserId> find_unadmitted_users(const RunHistory& history, Time start, Ti
 
 }  // namespace
 
-void check_absent_overload(const RunHistory& history, CheckResult& result) {
-  std::uint64_t refusal_count = 0;
+void check_absent_overload(std::span<const simulator::CpuGroupSpec> cpu_groups,
+                           const RunHistory& history, CheckResult& result) {
+  std::vector<Time> times;
   for (const RecordFile& file : history.files) {
     HistoryReader(file).visit_rows<AdmissionRecord>([&](const AdmissionRecord& row) {
-      if (row.event == AdmissionEvent::refused && row.reason == AdmissionReason::overloaded)
-        ++refusal_count;
+      const auto explains_refusal = [&](const auto& cause) {
+        return cause.start <= row.time && row.time - max_refusal_delay <= cause.end;
+      };
+      if (row.event == AdmissionEvent::refused && row.reason == AdmissionReason::overloaded &&
+          std::ranges::none_of(history.summary.faults, explains_refusal) &&
+          std::ranges::none_of(cpu_groups, explains_refusal))
+        times.push_back(row.time);
     });
   }
-  if (refusal_count > 0)
-    add_failure(result, "false_overload", refusal_count, "an idle cluster refused as overloaded");
+  if (times.empty()) return;
+  add_failure(
+      result, "false_overload", times.size(),
+      fmt::format("a host refused as overloaded at {:.3f} s, without a fault or a CPU shortage",
+                  to_seconds(std::ranges::min(times))));
 }
 
 void check_overload(const Scenario& scenario, std::span<const simulator::CpuGroupSpec> cpu_groups,

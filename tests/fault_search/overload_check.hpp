@@ -22,7 +22,9 @@ inline constexpr Duration late_admission_duration = 2s;
 void check_overload(const Scenario& scenario, std::span<const simulator::CpuGroupSpec> cpu_groups,
                     const RunHistory& history, CheckResult& result);
 
-/// Adds a failure for each refusal as `overloaded`, in a run in which nothing delays a node.
-void check_absent_overload(const RunHistory& history, CheckResult& result);
+/// Adds `false_overload` for each refusal as `overloaded` that follows no fault and no period of
+/// `cpu_groups`. With charged work, a large burst can also saturate a node's own CPU.
+void check_absent_overload(std::span<const simulator::CpuGroupSpec> cpu_groups,
+                           const RunHistory& history, CheckResult& result);
 
 }  // namespace skylease::fault_search
