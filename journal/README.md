@@ -127,6 +127,7 @@ Where one has a section "The resulting design", that section states today's rule
 - [cpu-shortage](cpu-shortage.md): Recovery from a CPU shortage.
 - [overload](overload.md): Admitted users come first in one.
 - [newcomer-throttle](newcomer-throttle.md): Terminal hosts refuse newcomers by measured delays.
+- [throttle-limits](throttle-limits.md): Which delays close that throttle, and why it refused what fits.
 - [control-overload](control-overload.md): Overload causes no elections or handovers.
 - [mass-recovery](mass-recovery.md): Late access nodes keep their users, and recoveries need no reviews.
 - [map-spread](map-spread.md): Access nodes that wait for a CPU spread their maps.

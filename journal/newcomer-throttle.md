@@ -64,8 +64,6 @@ with 103 lost epochs per million and 2,319 `unserved_minimum`.
 - **Fixed costs.** On 2 cores the cluster used 1.84 with 26,275 admitted users, and 1.47 with 100,000 users in all. The larger scenario has 10 hosts instead of 2, and they took 24 s of CPU time instead of 10 s:
   each host has its own sessions, and refused users still generate demand and history rows.
 - **Minimums come first, and cost most.** Half of those 26,275 users had a minimum, against 5.5% of all, and the registry took twice the CPU time. Counted in users, that run admitted a quarter of what the earlier program carries.
-- **Many hosts overshoot together.** With 2 million users and access nodes on 2 cores, 350,000 were admitted in 10 s where about 50,000 fit. Availability then stayed at 43%, with 675,974 `lost_admission`.
-  `known_failures/many_hosts_overload_access_nodes.toml` fails with 13 hosts, at 95%, and passes without its burst. The cause is not traced. Three guesses: the initial windows of all hosts and regions add up,
-  an epoch without any map counts as a delay of 0, and a node's first map sets its shortest delay, however late it is.
+- **Many hosts overshoot together.** See [throttle-limits.md](throttle-limits.md), which also replaces the limits above.
 - **Nobody leaves.** A window cannot undo an admission, so a later loss of CPU time still delays the admitted users' maps.
 - **Customers are not throttled.** The registry sends their requests, and only the leader's planner refuses them, after 7 s and with a commit. Admitted users' repeated requests have no window either.
