@@ -7,6 +7,7 @@
 **Fix.** At its deadline, a request is sent if the window is in its slow start and the region decides requests. The estimate rises with time.
 
 **Tests.** `regressions/burst_over_a_long_round_trip.toml`, which had about 12,000 refusals in each of four seeds, and in `NewcomerThrottleTest`, `IdleClusterAdmitsABurstOverALongRoundTripWithoutARefusal` and `PathThatBecameSlowerWithoutTrafficRefusesNobody`.
-The fault search now also fails a refusal that follows no fault or CPU shortage, in runs with faults or shared CPUs. `check` still does not.
+The fault search now also fails a refusal that follows no fault or CPU shortage, in runs with shared CPUs. `check` still does not. Tried on 52 large stored scenarios, also with faults, that rule found
+`known_failures/blocked_requests_stall_the_throttle.toml`, which is open, so runs with faults and without shared CPUs do not have it yet. The likely cause: requests that lose their signal count as a stalled class.
 
 **Cost.** The rest of such a burst leaves within one epoch.

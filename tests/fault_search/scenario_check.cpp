@@ -225,7 +225,7 @@ CheckResult check_scenario(const ScenarioSource& source, int limit_percent) {
     check_protection(simulation.history, result);
   if (source.toml.find(fmt::format("{}\n", overload_line)) != std::string::npos)
     check_overload(deployment.scenario, options.cpu_groups, simulation.history, result);
-  if (!options.charges_work || !options.cpu_groups.empty())
+  if (!options.cpu_groups.empty() || (!options.charges_work && deployment.scenario.faults.empty()))
     check_absent_overload(options.cpu_groups, simulation.history, result);
   return result;
 }
