@@ -28,4 +28,4 @@ Both are stored in `tests/fault_search/known_failures`. The first fails at 040e3
 ## An evicted link that would have needed one link too many
 
 In `later_arrival_follows_a_preemption` with seed 3, higher ranks cut two of a minimum's three parts, and a fourth part evicted the third. `check` added all four, found that the evicted beam would have served the minimum, and counted an `overcommit` for the later arrival there.
-An evicted beam is now `immaterial_beam` if the user's other grants already take all of its links. This counts less. `LaterArrivalMayTakeUnitsThatWouldNotHaveServedTheMinimum` plants both sides.
+An evicted beam is now `immaterial_beam` unless it would have served together with the best `max_links` - 1 other nodes. This counts less; a model reviewer narrowed a first version. `LaterArrivalMayTakeUnitsThatWouldNotHaveServedTheMinimum` plants both sides.

@@ -4,6 +4,6 @@
 
 **Cause.** A lower rank applies two epochs after its acknowledgement. The next change overwrote it before then, so the checker never knew that rank.
 
-**Fix.** The replay keeps superseded ranks. They count where the checker asks for the lowest rank that an access node can have known, and nowhere else. This counts less than before, for the same four epochs as after any lower rank.
+**Fix.** The replay keeps superseded ranks. They count where the checker asks for the lowest rank that an access node can have known, and nowhere else. This counts less than before, for as long as after any other rank that was replaced. A model reviewer narrowed a first version by three epochs.
 
 **Test.** `DisplacementTest.PriorityThatIsRaisedAgainAtOnceStillPermitsAPreemption`, which also plants a violation just outside those epochs.

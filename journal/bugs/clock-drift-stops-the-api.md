@@ -24,4 +24,4 @@ A resumed machine can answer reads from its expired lease as current until a pro
 
 **Cost.** One shared page per machine, and five loads per reading of the clock, only with `--host`.
 
-**Tests.** `test_machine_whose_clock_drifts_keeps_the_time_of_the_others`, `ClockDriftTest`. The tester's script passes.
+**Tests.** `test_machine_whose_clock_drifts_keeps_the_time_of_the_others`, `ClockDriftTest`.

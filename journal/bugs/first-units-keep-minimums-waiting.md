@@ -33,4 +33,6 @@ The same traces showed three causes of `slow_restore` after a short interruption
 - In `several` 13000235, a cut satellite wakes and grants a first unit before its first probe has timed out. That void unit ends the recovery.
 - In `several` 13000089, a hold starts 3 ms after the node has sent a link's removal, and 2 ms before that arrives.
 
-**Tests.** `former_seeds/first_units_count_as_spare` and `hold_voids_a_first_unit`; `RecoveryQueueTest.NodeThatKeepsAnnouncingItsCutCausesOneRecovery` and `FirstUnitEndsTheLinkToASilentNode`.
+`first_units_count_as_spare` passed on four seeds, but fails on two others after later changes, so it stays a known failure.
+
+**Tests.** `hold_voids_a_first_unit`; `RecoveryQueueTest.NodeThatKeepsAnnouncingItsCutCausesOneRecovery` and `FirstUnitEndsTheLinkToASilentNode`.

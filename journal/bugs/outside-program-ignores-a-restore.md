@@ -8,4 +8,4 @@
 
 **Fix.** It collects all rows of a new relay before it applies any. If one is missing or earlier, or the network is, it replaces its terminals as at a restart, and keeps their demands. A takeover replaces nothing.
 
-**Test.** `test_example_returns_to_the_state_of_a_backup`. The tester's script, which also undoes an `apply`, passes.
+**Test.** `test_example_returns_to_the_state_of_a_backup`. An undone `apply` was only run by hand.

@@ -8,6 +8,6 @@
 
 **What remains.** A ship that books first, and is then admitted outside its booking, ranks by that admission, as documented. A claim cannot state an earlier epoch than its token.
 
-**The checker** counts these suspensions, rightly for the booked ships. It also counts those of the overstayers, whose tested time has ended, because it does not know a booking's end as a cause. That cause must not cover the booked ships, so it was not added alone.
+**The checker** counts these suspensions, rightly for the booked ships. A booking's end is [a cause](wide-causes-of-a-suspension.md) only for the overstayers.
 
 **Tests.** `test_overstaying_ships.py`, `BookingTest.FirstAdmissionWithinABookingHasItsRankUntilItEnds` and `AdmissionThatRacesWithTheEnd*`.

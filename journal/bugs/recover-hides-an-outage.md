@@ -8,6 +8,6 @@
 
 **Fix.** A launcher that starts from a backup writes a `RESTORE` record, and only that limits a downtime. Downtimes that earlier releases stored lack `has_restore_records`, and keep the earlier rule.
 
-**Test.** `UsageTest.RecoveryWithoutARestoreKeepsTheOutageOfAReplacedMachine`, `test_service_after_a_restored_backup_is_no_outage`. The tester's case now gives 0.39, against 0.36 if the machines return with their disks.
+**Test.** `UsageTest.RecoveryWithoutARestoreKeepsTheOutageOfAReplacedMachine`, `test_service_after_a_restored_backup_is_no_outage`. The case that showed it now gives 0.39, against 0.36 if the machines return with their disks.
 
 **Limit.** If one machine is restored from a backup while another is lost, the other's downtime until then is unknown, although a survivor can have its records.

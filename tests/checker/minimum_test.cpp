@@ -314,8 +314,8 @@ TEST_F(DisplacementTest, PriorityThatIsRaisedAgainAtOnceStillPermitsAPreemption)
   add_event(0, 10s, suspended);
   add_successor(units_per_beam, 3s).priority = 2;
   EXPECT_EQ(count_violations()["displaced_minimum"], 0);
-  lowered.time -= 300ms;
-  raised.time -= 300ms;
+  lowered.time -= 100ms;
+  raised.time -= 100ms;
   EXPECT_EQ(count_violations()["displaced_minimum"], 1);
 }
 
@@ -422,6 +422,8 @@ TEST_F(DisplacementTest, LaterArrivalMayTakeUnitsThatWouldNotHaveServedTheMinimu
   EXPECT_EQ(count_overcommits(min_rate_units, min_rate_units - 2), 1) << "cell A would have served";
   add_grant(0, cell_c, {100, 102}, 0, 1);
   EXPECT_EQ(count_overcommits(min_rate_units, min_rate_units - 3), 0) << "it has only two links";
+  EXPECT_EQ(count_overcommits(min_rate_units, min_rate_units - 2), 1)
+      << "A and B would have served";
   scenario.populations[0].max_links = 3;
   EXPECT_EQ(count_overcommits(min_rate_units, min_rate_units - 3), 1) << "it has three links";
 }

@@ -107,6 +107,7 @@ TEST_F(SuspensionTest, EndOfABookingIsACauseOnlyForItsOwnUser) {
   add_grant(1, cell_a, {10, end_epoch}, min_rate_units);
   EXPECT_EQ(count_with_booking(0, {5, 150}), 0);
   EXPECT_EQ(count_with_booking(0, {5, 250}), 1);
+  EXPECT_EQ(count_with_booking(0, {20, 150}), 1) << "its request was tested for a whole day";
   EXPECT_EQ(count_with_booking(1, {5, 150}), 1);
 }
 

@@ -108,6 +108,9 @@ foreach(class seed IN ZIP_LISTS classes seeds)
   add_test(NAME fault_search.former_failures.charged.${class}.${seed}
     COMMAND fault_search --class ${class} --seed ${seed} --count 1 --jobs 1)
 endforeach()
+# `check` once forgot a priority that lasted 112 ms.
+add_test(NAME fault_search.former_failures.charged.single.9100108
+  COMMAND fault_search --class single --seed 9100108 --count 1 --jobs 1)
 # It also passed with 40 other values of `run.seed`.
 add_test(NAME fault_search.former_failures.charged.low-limits.1349
   COMMAND fault_search --class low-limits --seed 1349 --count 1 --jobs 1)

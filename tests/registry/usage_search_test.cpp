@@ -594,13 +594,17 @@ class UsageAcrossTakeoversTest : public UsageSearchTest {
   }
 };
 
+TEST_P(UsageAcrossTakeoversTest, RecordsAgreeOutsideAmbiguousEpochs) {
+  compare_records_across_drains();
+}
+
 /// An expected failure, which known_issues/test_stored_failures.py runs.
 TEST_P(UsageAcrossTakeoversTest, DISABLED_OutagesAreMisplacedByAtMostOneEpoch) {
   compare_records_across_drains();
   EXPECT_LE(max_error_epochs, 1);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, UsageAcrossTakeoversTest, testing::Values(0));
+INSTANTIATE_TEST_SUITE_P(Seeds, UsageAcrossTakeoversTest, testing::Values(0, 5));
 
 /// Has so many moves that some coincide with a takeover. See `find_ambiguous_epochs`.
 class UsageBeforeATakeoverTest : public UsageAcrossTakeoversTest {

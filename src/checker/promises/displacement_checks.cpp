@@ -39,8 +39,10 @@ Rank find_lowest_rank(const UserTimeline& user, Epoch epoch) {
   Rank lowest = std::ranges::max(find_overlapping(user.admission.ranks, epochs),
                                  &Rank::is_higher_than, &RankSpan::rank)
                     .rank;
-  for (const RankSpan& superseded : find_overlapping(user.admission.superseded_ranks, epochs))
-    lowest = std::ranges::max(lowest, superseded.rank, &Rank::is_higher_than);
+  for (const RankSpan& superseded : user.admission.superseded_ranks) {
+    if (!superseded.epochs.clip_to(epochs).is_empty())
+      lowest = std::ranges::max(lowest, superseded.rank, &Rank::is_higher_than);
+  }
   return lowest;
 }
 
@@ -64,6 +66,17 @@ bool is_evicted(const UserTimeline& user, AccessNodeId node, Epoch epoch) {
   });
 }
 
+/// Removes the grants of all but the `node_count` access nodes with the highest rates.
+void keep_best_nodes(int node_count, std::vector<const GrantRecord*>& grants) {
+  std::map<AccessNodeId, std::int64_t> rates_bps;
+  for (const GrantRecord* grant : grants) rates_bps[grant->access_node] += grant->rate_bps;
+  while (std::ssize(rates_bps) > std::max(node_count, 0))
+    rates_bps.erase(
+        std::ranges::min_element(rates_bps, {}, [](const auto& each) { return each.second; }));
+  std::erase_if(grants,
+                [&](const GrantRecord* grant) { return !rates_bps.contains(grant->access_node); });
+}
+
 void mark_immaterial_beams(const UserTimeline& user, const auto& previous_grants,
                            const auto& grants, Displacement& displacement) {
   const auto is_decisive = [&](const LostBeam& lost) {
@@ -72,14 +85,13 @@ void mark_immaterial_beams(const UserTimeline& user, const auto& previous_grants
   };
   if (std::ranges::none_of(displacement.lost_beams, is_decisive)) return;
   const Epoch epoch = displacement.epochs.start;
-  std::set<AccessNodeId> nodes;
-  for (const GrantRecord* grant : grants) nodes.insert(grant->access_node);
-  const bool has_free_link =
-      std::ssize(nodes) < user.admission.terms.get_link_limit(epoch, user.profile.terms);
+  const int link_limit = user.admission.terms.get_link_limit(epoch, user.profile.terms);
   for (LostBeam& lost : displacement.lost_beams) {
+    std::vector<const GrantRecord*> other_grants(grants.begin(), grants.end());
+    // An evicted link could only have stayed instead of another one.
+    if (is_evicted(user, lost.beam.node, epoch)) keep_best_nodes(link_limit - 1, other_grants);
     const bool would_have_served =
-        (has_free_link || !is_evicted(user, lost.beam.node, epoch)) &&
-        carries_rate(lost.beam, previous_grants, grants, displacement.min_rate_bps);
+        carries_rate(lost.beam, previous_grants, other_grants, displacement.min_rate_bps);
     lost.is_immaterial = !is_decisive(lost) && !would_have_served;
   }
 }

@@ -193,9 +193,20 @@ EpochSet find_overstayed_epochs(const UserTimeline& user) {
   if (!user.bookings.has_bookings()) return {};
   const EpochSet unbooked = select_unbooked_epochs(user, user.guaranteed);
   EpochSet overstayed;
+  Time previous_end = Time::min();
   for (const EpochSpan admitted : user.guaranteed) {
+    bool has_first_request = false;
+    bool has_booked_request = false;
+    for (const Exchange& exchange : user.admission.exchanges) {
+      const Time time = exchange.pending.start;
+      if (time < previous_end || time >= get_epoch_start(admitted.end)) continue;
+      has_first_request |= !exchange.repeated;
+      has_booked_request |= user.bookings.find_booked_epoch(get_epoch(time)).has_value();
+    }
+    previous_end = get_epoch_start(admitted.end);
     const EpochSet booked = EpochSet(admitted) - unbooked;
-    if (!booked.is_empty()) overstayed |= unbooked & EpochSpan{booked.begin()->start, admitted.end};
+    if (!booked.is_empty() && (has_booked_request || !has_first_request))
+      overstayed |= unbooked & EpochSpan{booked.begin()->start, admitted.end};
   }
   return overstayed;
 }

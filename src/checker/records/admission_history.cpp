@@ -202,9 +202,8 @@ class AdmissionReplay {
     if (ranks.empty()) {
       ranks.push_back({{-last_epoch, last_epoch}, rank});
     } else if (ranks.back().rank == rank || epoch <= ranks.back().epochs.start) {
-      const Epoch start = ranks.back().epochs.start;
       if (ranks.back().rank != rank)
-        history_.superseded_ranks.push_back({{start, start + 1}, ranks.back().rank});
+        history_.superseded_ranks.push_back({{epoch - 1, epoch}, ranks.back().rank});
       ranks.back().rank = rank;
     } else {
       ranks.back().epochs.end = epoch;

@@ -34,7 +34,7 @@ struct AdmissionHistory {
   TimeSet unentitled_times;
   /// Empty without an acknowledgement. Otherwise the spans are adjacent and cover all epochs.
   std::vector<RankSpan> ranks;
-  /// Ranks that were replaced before their span began, each with the first epoch of that span.
+  /// Ranks that were replaced before their span began, each with the epoch before that.
   /// An access node can have used them all the same.
   std::vector<RankSpan> superseded_ranks;
   TermsHistory terms;

@@ -95,7 +95,7 @@ void add_run(const RunContext& context, const Findings& findings, Report& report
   }
   if (const std::uint64_t count = findings.violations.get_count(Exemption::unrecorded_users)) {
     invalid_reasons.push_back(fmt::format(
-        "{} losses of a minimum are violations unless users without history held the units",
+        "{} losses of a minimum are violations unless missing history explains them",
         count));
   }
   report.update(
