@@ -95,8 +95,7 @@ void add_run(const RunContext& context, const Findings& findings, Report& report
   }
   if (const std::uint64_t count = findings.violations.get_count(Exemption::unrecorded_users)) {
     invalid_reasons.push_back(fmt::format(
-        "{} losses of a minimum are violations unless missing history explains them",
-        count));
+        "{} losses of a minimum are violations unless missing history explains them", count));
   }
   report.update(
       Report{{"valid", invalid_reasons.empty()},
