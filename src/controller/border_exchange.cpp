@@ -55,11 +55,14 @@ std::vector<RegionMessage> BorderPublisher::make_messages(Epoch epoch,
                                                           bool is_share_used) {
   std::vector<RegionMessage> messages;
   ++revision_;
+  for (const auto& [region, received] : news) {
+    if (received.receipt.first == term_) shares_.handle_receipt(region, received.receipt.second);
+  }
+  shares_.update_gateway_claim(epoch, revision_, forecast_.count_spare_gateway_users());
   for (std::size_t index = 0; index < network_.regions.size(); ++index) {
     const auto region = to_id<RegionId>(index);
     if (region == region_) continue;
     const NeighbourNews& received = news[region];
-    if (received.receipt.first == term_) shares_.handle_receipt(region, received.receipt.second);
     const std::uint64_t phase = revision_ + index;
     const bool is_urgent = revision_ == 1 || received.requests_loads;
     const bool is_periodic = phase % publish_interval_epochs == 0;
@@ -84,9 +87,14 @@ void BorderPublisher::append_messages(RegionId region, bool is_complete,
                                       std::vector<RegionMessage>& messages) {
   auto& sent = sent_loads_[region];
   std::vector<TileLoad> rows;
-  for (const TileLoad& load : forecast_.get_border_loads(region)) {
-    if (std::exchange(sent[load.tile], load) != load || is_complete) rows.push_back(load);
-  }
+  const auto append_row = [&](const TileLoad& load) {
+    // A receipt or its request includes the gateway rows, because an earlier message can be lost.
+    const bool is_repeated =
+        is_complete || (to_index(load.tile) >= gateway_claim_row_key && header.ByteSizeLong() > 0);
+    if (std::exchange(sent[load.tile], load) != load || is_repeated) rows.push_back(load);
+  };
+  std::ranges::for_each(forecast_.get_border_loads(region), append_row);
+  if (const auto row = shares_.get_gateway_claim().make_row()) append_row(*row);
   std::ranges::sort(rows, {}, &TileLoad::tile);
 
   wire::Message message;

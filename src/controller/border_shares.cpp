@@ -31,21 +31,32 @@ double BorderShares::count_reserved_users(TileId tile, Epoch epoch) {
 
 // During a cut, each side takes at most its regions' part of the room.
 double BorderShares::count_reserved_gateway_users(Epoch epoch) {
-  double count = 0;
+  double count = gateway_claim_.count_claimed_users();
   for (std::size_t index = 0; index < gateway_sharers_.size(); ++index) {
     if (network_.regions[index].can_have_users(epoch)) count += gateway_sharers_[index].total_count;
   }
   return count;
 }
 
-void BorderShares::add_admission(TileId tile, std::uint64_t revision) {
+void BorderShares::add_admission(TileId tile, std::uint64_t revision, bool is_claimed) {
   for (const RegionId region : get_nearby_regions(tile))
     neighbours_[region].add_admission(revision);
+  if (is_claimed) return gateway_claim_.add_admission();
   if (!has_gateway_limits_) return;
   gateway_sharers_.resize(network_.regions.size());
   for (std::size_t index = 0; index < gateway_sharers_.size(); ++index) {
     if (index != to_index(region_)) gateway_sharers_[index].add_admission(revision);
   }
+}
+
+void BorderShares::update_gateway_claim(Epoch epoch, std::uint64_t revision, double spare_count) {
+  std::uint64_t confirmed_revision = revision;
+  for (std::size_t index = 0; index < network_.regions.size(); ++index) {
+    const auto region = to_id<RegionId>(index);
+    if (region != region_ && network_.get_region(region).can_have_users(epoch))
+      confirmed_revision = std::min(confirmed_revision, neighbours_[region].confirmed_revision);
+  }
+  gateway_claim_.update_claim(revision, confirmed_revision, spare_count);
 }
 
 void BorderShares::handle_receipt(RegionId neighbour, std::uint64_t revision) {
@@ -56,7 +67,9 @@ void BorderShares::handle_receipt(RegionId neighbour, std::uint64_t revision) {
 
 bool BorderShares::awaits_receipt(RegionId neighbour) const {
   const auto found = neighbours_.find(neighbour);
-  return (found != neighbours_.end() && found->second.total_count > 0) ||
+  return (found != neighbours_.end() &&
+          (found->second.total_count > 0 ||
+           found->second.confirmed_revision < gateway_claim_.get_revision())) ||
          (to_index(neighbour) < gateway_sharers_.size() &&
           gateway_sharers_[to_index(neighbour)].total_count > 0);
 }
@@ -67,6 +80,7 @@ void BorderShares::Neighbour::add_admission(std::uint64_t revision) {
 }
 
 void BorderShares::Neighbour::handle_receipt(std::uint64_t revision) {
+  confirmed_revision = std::max(confirmed_revision, revision);
   auto& counts = counts_by_revision;
   for (; !counts.empty() && counts.begin()->first < revision; counts.erase(counts.begin()))
     total_count -= counts.begin()->second;

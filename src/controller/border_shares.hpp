@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "controller/gateway_claim.hpp"
 #include "forecast/borders.hpp"
 #include "topology/backhaul.hpp"
 
@@ -18,10 +19,14 @@ class BorderShares {
 
   /// Returns how many users must still fit in `tile` for the other regions' shares.
   double count_reserved_users(TileId tile, Epoch epoch);
-  /// The same for the gateways, which all regions share.
+  /// The same for the gateways, which all regions share. It includes all claims.
   double count_reserved_gateway_users(Epoch epoch);
-  /// The publications after `revision` will have the load of this admission.
-  void add_admission(TileId tile, std::uint64_t revision);
+  /// The publications after `revision` will have the load of this admission. With `is_claimed`, it
+  /// uses the gateway claim instead of the share.
+  void add_admission(TileId tile, std::uint64_t revision, bool is_claimed);
+  /// Call before publication `revision`, with the number of users that still fit the gateways.
+  void update_gateway_claim(Epoch epoch, std::uint64_t revision, double spare_count);
+  GatewayClaim& get_gateway_claim() { return gateway_claim_; }
   void handle_receipt(RegionId neighbour, std::uint64_t revision);
   bool awaits_receipt(RegionId neighbour) const;
 
@@ -33,6 +38,7 @@ class BorderShares {
 
     std::map<std::uint64_t, std::size_t> counts_by_revision;
     std::size_t total_count = 0;
+    std::uint64_t confirmed_revision = 0;
   };
 
   const std::vector<RegionId>& get_nearby_regions(TileId tile);
@@ -45,6 +51,7 @@ class BorderShares {
   boost::unordered_flat_map<std::uint32_t, std::vector<RegionId>> regions_by_tile_group_;
   std::map<RegionId, Neighbour> neighbours_;  ///< Of the admissions near each region.
   std::vector<Neighbour> gateway_sharers_;  ///< Of all admissions under gateway limits, by region.
+  GatewayClaim gateway_claim_;
 };
 
 }  // namespace skylease::controller

@@ -50,9 +50,10 @@ struct ForecastWorker::SharedState {
     const AdmissionLoad& load = command.load;
     const double reserved_count = shares.count_reserved_users(load.tile, epoch);
     const double reserved_gateway_count = shares.count_reserved_gateway_users(epoch);
-    const bool exceeds_gateway_share =
-        reserved_gateway_count > 0 &&
-        reserved_gateway_count + 1 > forecast.count_spare_gateway_users();
+    const double spare_gateway_count = forecast.count_spare_gateway_users();
+    const bool is_claimed = shares.get_gateway_claim().covers_admission(spare_gateway_count);
+    const bool exceeds_gateway_share = !is_claimed && reserved_gateway_count > 0 &&
+                                       reserved_gateway_count + 1 > spare_gateway_count;
     if (exceeds_gateway_share || (reserved_count > 0 && min_room_factor * reserved_count >=
                                                             forecast.count_spare_users(load))) {
       // The evaluation also brings the count up to date.
@@ -63,13 +64,14 @@ struct ForecastWorker::SharedState {
       if (exceeds_gateway_share || reserved_count >= forecast.count_spare_users(load)) {
         command.verdict = {.reason = AdmissionReason::commit_timeout};
         is_share_used = true;
+        if (exceeds_gateway_share) shares.get_gateway_claim().add_deferral();
         return true;
       }
     }
     const std::optional<AdmissionVerdict> verdict = forecast.try_admit_request(load, epoch);
     if (!verdict) return false;
     command.verdict = *verdict;
-    if (verdict->admitted) shares.add_admission(load.tile, borders.get_revision());
+    if (verdict->admitted) shares.add_admission(load.tile, borders.get_revision(), is_claimed);
     return true;
   }
 
@@ -77,6 +79,10 @@ struct ForecastWorker::SharedState {
     while (!is_cancelled && !forecast.is_window_complete()) forecast.advance_epoch(epoch);
     charge_work(Work::forecast_request, batch.commands.size());
     forecast.set_foreign_loads(batch.foreign_loads);
+    for (const TileLoad& row : batch.foreign_loads) {
+      if (to_index(row.tile) == gateway_claim_row_key)
+        shares.get_gateway_claim().set_foreign_row(row);
+    }
     for (ForecastCommand& command : batch.commands) {
       while (!is_cancelled && !try_run_command(command)) {
       }

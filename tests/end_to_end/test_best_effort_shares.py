@@ -34,3 +34,33 @@ def test_distant_regions_share_the_gateways(program, tmp_path, second_arrival_s)
     report = json.loads(subprocess.check_output(
         [program, "simulate", path, "--output", tmp_path / "out", "--json"]))
     assert report["admissions"]["admitted"] in (53, 54, 55)
+
+
+def simulate_bursts(program, directory, user_counts):
+    """Returns the admissions of 16 regions, of which the first ones have `user_counts` requests.
+
+    The gateways have room for 540 floors.
+    """
+    path = directory / "scenario.toml"
+    path.write_text("""
+shells = [{ satellites = 24, planes = 1, inclination_deg = 0, altitude_km = 2000 }]
+run = { duration_s = 7, warmup_s = 4 }
+scheduler = { region_user_count = 600, best_effort_floor_kbps = 100 }
+""" + "".join(f"[[gateways]]\nlat_deg = 0\nlon_deg = {lon_deg}\ncapacity_gbps = 0.02\n"
+              for lon_deg in (9, 22, 120)) + "".join(
+        "[[populations]]\n"
+        f"area = {{ lat_deg = 0, lon_deg = {index * 112.5 % 360 - 170}, radius_km = 1 }}\n"
+        + (f"count = {user_counts[index]}\narrival_s = [1, 1.5]\ndemand_kbps = 0\n"
+           if index < len(user_counts) else "count = 600\nexternal = true\n")
+        for index in range(16)))
+    return json.loads(subprocess.check_output(
+        [program, "simulate", path, "--output", directory / "out", "--json"]))["admissions"]
+
+
+def test_idle_regions_leave_the_gateways_to_a_burst(program, tmp_path):
+    assert simulate_bursts(program, tmp_path, [530])["admitted"] == 530
+
+
+def test_simultaneous_bursts_fill_the_gateways(program, tmp_path):
+    """In the last round trip, each region can admit one user that the others do not know."""
+    assert 539 <= simulate_bursts(program, tmp_path, [500, 500, 500])["admitted"] <= 542
