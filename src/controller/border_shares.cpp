@@ -3,6 +3,12 @@
 #include <utility>
 
 namespace skylease::controller {
+namespace {
+
+/// Stands for every tile, because all take the same room on the gateways.
+constexpr TileId any_tile{};
+
+}  // namespace
 
 const std::vector<RegionId>& BorderShares::get_nearby_regions(TileId tile) {
   if (std::exchange(network_revision_, network_.revision) != network_.revision) {
@@ -40,13 +46,18 @@ double BorderShares::count_reserved_gateway_users(Epoch epoch) {
 
 void BorderShares::add_admission(TileId tile, std::uint64_t revision, bool is_claimed) {
   for (const RegionId region : get_nearby_regions(tile))
-    neighbours_[region].add_admission(revision);
+    neighbours_[region].add_admission(tile, revision);
   if (is_claimed) return gateway_claim_.add_admission();
   if (!has_gateway_limits_) return;
   gateway_sharers_.resize(network_.regions.size());
   for (std::size_t index = 0; index < gateway_sharers_.size(); ++index) {
-    if (index != to_index(region_)) gateway_sharers_[index].add_admission(revision);
+    if (index != to_index(region_)) gateway_sharers_[index].add_admission(any_tile, revision);
   }
+}
+
+void BorderShares::add_release(TileId tile) {
+  for (const RegionId region : get_nearby_regions(tile)) neighbours_[region].add_release(tile);
+  for (Neighbour& sharer : gateway_sharers_) sharer.add_release(any_tile);
 }
 
 void BorderShares::update_gateway_claim(Epoch epoch, std::uint64_t revision, double spare_count) {
@@ -74,9 +85,26 @@ bool BorderShares::awaits_receipt(RegionId neighbour) const {
           gateway_sharers_[to_index(neighbour)].total_count > 0);
 }
 
-void BorderShares::Neighbour::add_admission(std::uint64_t revision) {
+void BorderShares::Neighbour::add_admission(TileId tile, std::uint64_t revision) {
   ++counts_by_revision[revision];
   ++total_count;
+  TileGrowth& growth = growth_by_tile[tile];
+  if (growth.count == 0 || growth.first_revision < confirmed_revision) growth = {revision, 0};
+  ++growth.count;
+}
+
+// The tile's load stays at least that of `first_revision`, so the region can have seen no less.
+void BorderShares::Neighbour::add_release(TileId tile) {
+  const auto found = growth_by_tile.find(tile);
+  if (found == growth_by_tile.end()) return;
+  TileGrowth& growth = found->second;
+  const auto oldest = counts_by_revision.lower_bound(growth.first_revision);
+  if (growth.count == 0 || growth.first_revision < confirmed_revision ||
+      oldest == counts_by_revision.end())
+    return;
+  --growth.count;
+  --total_count;
+  if (--oldest->second == 0) counts_by_revision.erase(oldest);
 }
 
 void BorderShares::Neighbour::handle_receipt(std::uint64_t revision) {
@@ -84,6 +112,7 @@ void BorderShares::Neighbour::handle_receipt(std::uint64_t revision) {
   auto& counts = counts_by_revision;
   for (; !counts.empty() && counts.begin()->first < revision; counts.erase(counts.begin()))
     total_count -= counts.begin()->second;
+  if (total_count == 0) growth_by_tile.clear();
 }
 
 }  // namespace skylease::controller

@@ -24,6 +24,8 @@ class BorderShares {
   /// The publications after `revision` will have the load of this admission. With `is_claimed`, it
   /// uses the gateway claim instead of the share.
   void add_admission(TileId tile, std::uint64_t revision, bool is_claimed);
+  /// Cancels an unconfirmed admission: one in `tile` for its beams, and any for the gateways.
+  void add_release(TileId tile);
   /// Call before publication `revision`, with the number of users that still fit the gateways.
   void update_gateway_claim(Epoch epoch, std::uint64_t revision, double spare_count);
   GatewayClaim& get_gateway_claim() { return gateway_claim_; }
@@ -33,10 +35,18 @@ class BorderShares {
  private:
   /// Admissions that one region has not confirmed.
   struct Neighbour {
-    void add_admission(std::uint64_t revision);
+    /// The admissions of one tile since `first_revision`, less its releases.
+    struct TileGrowth {
+      std::uint64_t first_revision = 0;
+      std::size_t count = 0;
+    };
+
+    void add_admission(TileId tile, std::uint64_t revision);
+    void add_release(TileId tile);
     void handle_receipt(std::uint64_t revision);
 
     std::map<std::uint64_t, std::size_t> counts_by_revision;
+    boost::unordered_flat_map<TileId, TileGrowth> growth_by_tile;
     std::size_t total_count = 0;
     std::uint64_t confirmed_revision = 0;
   };

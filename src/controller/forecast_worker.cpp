@@ -41,6 +41,9 @@ struct ForecastWorker::SharedState {
       case ForecastCommand::Kind::add:
         forecast.add_load(command.load);
         return true;
+      case ForecastCommand::Kind::release:
+        if (command.load.terms.min_rate_bps == 0) shares.add_release(command.load.tile);
+        [[fallthrough]];
       case ForecastCommand::Kind::remove:
         forecast.remove_load(command.load);
         return true;

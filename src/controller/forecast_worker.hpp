@@ -12,7 +12,8 @@ struct ForecastCommand {
   enum class Kind : std::uint8_t {
     add,
     remove,
-    admit,  ///< Adds a best-effort load if `verdict` admits it.
+    release,  ///< Removes a load that no region will add again.
+    admit,    ///< Adds a best-effort load if `verdict` admits it.
   };
 
   bool has_verdict() const { return kind == Kind::admit; }

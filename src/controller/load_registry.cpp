@@ -91,6 +91,10 @@ void LoadRegistry::remove_user(UserId user) {
   if (loads_.contains(user)) push_command(Kind::remove, user, loads_.take_value(user));
 }
 
+void LoadRegistry::release_user(UserId user) {
+  if (loads_.contains(user)) push_command(Kind::release, user, loads_.take_value(user));
+}
+
 void LoadRegistry::reassign_cells(const Ledger& ledger, const scheduler::Planner& planner,
                                   Epoch epoch, const LoadLimits& limits) {
   if (cells_.set_epoch(epoch) && loads_.size() > 0) users_to_reassign_ = ledger.list_users();

@@ -24,14 +24,16 @@ class LoadRegistry {
   /// One of these two must follow a verdict that admits its user, which has no load until then.
   void keep_load(const ForecastCommand& admission);
   void discard_load(const ForecastCommand& admission) {
-    push_command(ForecastCommand::Kind::remove, admission.user, admission.load);
+    push_command(ForecastCommand::Kind::release, admission.user, admission.load);
   }
   void add_user(const LedgerEntry& entry);
-  /// These three have no effect on a user without a load.
+  /// These four have no effect on a user without a load.
   /// The first returns true if the load has changed.
   bool update_user(const TerminalReport& location);
   void change_terms(UserId user, const ServiceTerms& terms);
   void remove_user(UserId user);
+  /// Also returns the user's part of the region's share.
+  void release_user(UserId user);
 
   /// After a cell was added or retired, charges a bounded number of users to their new cell.
   void reassign_cells(const Ledger& ledger, const scheduler::Planner& planner, Epoch epoch,

@@ -204,6 +204,7 @@ void ServedUsers::handle_commit(const LedgerEntry& entry, const Proposal& propos
     }
   } else if (entry.state == LedgerState::released ||
              (entry.state == LedgerState::transferred && !user)) {
+    if (entry.state == LedgerState::released) loads_.release_user(entry.user);
     stop_serving(entry.user);
   } else if (entry.state == LedgerState::transferred) {
     acknowledgements_.remove_user(entry.user);

@@ -64,3 +64,24 @@ def test_idle_regions_leave_the_gateways_to_a_burst(program, tmp_path):
 def test_simultaneous_bursts_fill_the_gateways(program, tmp_path):
     """In the last round trip, each region can admit one user that the others do not know."""
     assert 539 <= simulate_bursts(program, tmp_path, [500, 500, 500])["admitted"] <= 542
+
+
+@pytest.mark.parametrize("silent_lon_deg", [11, 130])
+@pytest.mark.parametrize("has_releases", [True, False])
+def test_only_releases_return_a_share(program, tmp_path, silent_lon_deg, has_releases):
+    """Eight groups of 10 users arrive in turn, while the other of two regions is cut off."""
+    path = tmp_path / "scenario.toml"
+    path.write_text(
+        LIMITED_GATEWAYS.replace("duration_s = 8", "duration_s = 30")
+        .replace("region_user_count = 50", "region_user_count = 80")
+        + "[[populations]]\ncount = 80\nexternal = true\n"
+        f"area = {{ lat_deg = 0, lon_deg = {silent_lon_deg}, radius_km = 1 }}\n"
+        + "".join(f"[[populations]]\ncount = 10\narrival_s = [{start_s}, {start_s}]\n"
+                  + (f"departure_s = [{start_s + 2}, {start_s + 2}]\n" if has_releases else "")
+                  + "area = { lat_deg = 0, lon_deg = 10, radius_km = 1 }\n"
+                  for start_s in range(3, 27, 3))
+        + '[[faults]]\nat_s = 2\naction = "cut"\ntarget = "controller:0.*"\n'
+        'peer = "controller:1.*"\n')
+    report = json.loads(subprocess.check_output(
+        [program, "simulate", path, "--output", tmp_path / "out", "--json"]))
+    assert report["admissions"]["admitted"] == (80 if has_releases else 27)
