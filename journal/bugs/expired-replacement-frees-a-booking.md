@@ -7,6 +7,6 @@
 **Fix.** Both versions count until the outcome, after which the row decides. An earlier test of the deadline would not suffice, because it can pass in the proposal queue after others have taken the capacity.
 A booking or quote that does not fit beside an uncommitted replacement is tested again once none is left, and no other replacement starts meanwhile.
 
-**Cost.** Replacements in a full port take one commit each, in turn. For the time of one commit, an admission there can be refused although it fits afterwards.
+**Cost.** At first, replacements in a full port [timed out](booking-replacements-time-out.md) and [refused minimums](booking-replacement-refuses-a-minimum.md).
 
 **Test.** `LateChangeTest.ExpiredReplacementLeavesOnlyTheOldBookingCharged`.

@@ -11,6 +11,15 @@ namespace {
 constexpr Epoch review_interval_epochs = 5s / epoch_duration;
 /// A position this near to a tile has about its beams.
 constexpr double max_stay_radius_km = max_tile_radius_km / 2;
+/// Covers the rounding of positions.
+constexpr double max_route_error_km = 0.001;
+
+bool covers_admission_load(const AdmissionLoad& booked, const AdmissionLoad& load) {
+  ServiceTerms terms = load.terms;
+  terms.require_protection = false;  // It takes no capacity.
+  return customer::covers_terms(booked.terms, terms) && load.loss_db <= booked.loss_db &&
+         load.uplink_loss.steps <= booked.uplink_loss.steps;
+}
 
 bool stays_in_tile(const Itinerary& itinerary, TileId tile) {
   return itinerary.get_radius_km() <= max_stay_radius_km &&
@@ -33,6 +42,35 @@ std::uint32_t find_reserved_rate_bps(const BookedLoad& booked, const AdmissionLo
   return is_additive ? std::min(terms.min_rate_bps, load->terms.min_rate_bps) : 0;
 }
 
+/// Returns a load that reserves what either of two versions of a booking needs, if they overlap in
+/// time and have the same route there, and the terms of one cover those of the other.
+std::optional<BookedLoad> find_envelope(const BookedLoad& first, const BookedLoad& second) {
+  const bool is_first_larger = covers_admission_load(first.load, second.load);
+  if (!is_first_larger && !covers_admission_load(second.load, first.load)) return std::nullopt;
+  const auto first_waypoints = first.itinerary.get_waypoints();
+  const auto second_waypoints = second.itinerary.get_waypoints();
+  const Epoch overlap_start =
+      std::max(first_waypoints.front().epoch, second_waypoints.front().epoch);
+  const Epoch overlap_end = std::min(first_waypoints.back().epoch, second_waypoints.back().epoch);
+  if (overlap_start > overlap_end) return std::nullopt;
+  std::vector<Waypoint> waypoints;
+  std::ranges::set_union(first_waypoints, second_waypoints, std::back_inserter(waypoints), {},
+                         &Waypoint::epoch, &Waypoint::epoch);
+  for (const auto& [epoch, position] : waypoints) {
+    if (overlap_start <= epoch && epoch <= overlap_end &&
+        get_length(first.itinerary.get_position(epoch) - second.itinerary.get_position(epoch)) >
+            max_route_error_km)
+      return std::nullopt;
+  }
+  const Epoch delay_epochs =
+      std::max(first.itinerary.get_epochs().end - first_waypoints.back().epoch,
+               second.itinerary.get_epochs().end - second_waypoints.back().epoch);
+  const double radius_km =
+      std::max(first.itinerary.get_radius_km(), second.itinerary.get_radius_km());
+  return BookedLoad{is_first_larger ? first.load : second.load,
+                    Itinerary(waypoints, radius_km, delay_epochs)};
+}
+
 }  // namespace
 
 BookedLoad decode_booked_load(const wire::Booking& booking) {
@@ -40,11 +78,7 @@ BookedLoad decode_booked_load(const wire::Booking& booking) {
 }
 
 bool covers_load(const BookedLoad& booked, const LedgerEntry& entry) {
-  const AdmissionLoad& load = booked.load;
-  ServiceTerms terms = entry.terms;
-  terms.require_protection = false;  // It takes no capacity.
-  return customer::covers_terms(load.terms, terms) && entry.loss_db <= load.loss_db &&
-         entry.uplink_loss.steps <= load.uplink_loss.steps;
+  return covers_admission_load(booked.load, make_booked_load(entry));
 }
 
 bool covers_position(const BookedLoad& booked, const LedgerEntry& entry, Epoch epoch) {
@@ -119,6 +153,7 @@ void BookedUsers::set_row(const wire::Customer& row) {
 void BookedUsers::set_bookings(const wire::Customer& row, Epoch epoch) {
   const auto user = to_id<UserId>(row.user());
   const wire::BookingList& list = row.booking_list();
+  replacing_users_.erase(user);
   // A committed creation equals what `try_book` has stored, but a replacement can have expired.
   remove_bookings(user, [&](const Booking& booking) {
     return booking.is_in_replacement || customer::find_booking(list, booking.id) == nullptr;
@@ -154,10 +189,20 @@ std::optional<Quote> BookedUsers::try_book(UserId user, const wire::Booking& boo
   const std::optional<Quote> quote = try_quote_replacement(user, booking.id(), booked, test, epoch);
   if (!quote || !quote->verdict.admitted) return quote;
   User& entry = users_[user];
-  for (Booking& other : entry.bookings) other.is_in_replacement = other.id == booking.id();
-  add_booking(
-      user, {booking.id(), std::move(booked), quote->verdict.reason == AdmissionReason::unprotected,
-             customer::find_booking(entry.row.booking_list(), booking.id()) != nullptr});
+  Booking added{booking.id(), std::move(booked),
+                quote->verdict.reason == AdmissionReason::unprotected,
+                customer::find_booking(entry.row.booking_list(), booking.id()) != nullptr};
+  const auto replaced = std::ranges::find(entry.bookings, booking.id(), &Booking::id);
+  if (replaced != entry.bookings.end()) {
+    replacing_users_.insert(user);
+    replaced->is_in_replacement = true;
+    if (std::optional<BookedLoad> envelope = find_envelope(replaced->booked, added.booked)) {
+      added = {booking.id(), std::move(*envelope), replaced->is_unprotected,
+               /*is_in_replacement=*/true};
+      remove_bookings(user, [&](const Booking& other) { return other.id == booking.id(); });
+    }
+  }
+  add_booking(user, std::move(added));
   schedule_review(user, epoch);
   return quote;
 }

@@ -35,12 +35,14 @@ class BookedUsers {
   bool is_empty() const { return users_.empty() && !routes_; }
   /// Returns the sum of the minimums of all bookings that have not ended.
   std::uint64_t get_booked_rate_bps() const { return booked_rate_bps_; }
+  /// Whether the forecast can have more than either outcome of a replacement needs.
+  bool has_uncommitted_replacement() const { return !replacing_users_.empty(); }
   /// Replaces the bookings of a customer by those of `row`.
   void set_bookings(const wire::Customer& row, Epoch epoch);
   /// Replaces what decides whether a customer is within a booking, and keeps its bookings.
   void set_row(const wire::Customer& row);
   /// Tests `booking` in place of the user's one with its identifier, and keeps it if it fits.
-  /// Both then count until `set_bookings`.
+  /// Until `set_bookings`, one load that covers both then counts, or else both do.
   std::optional<Quote> try_book(UserId user, const wire::Booking& booking, ItineraryTest& test,
                                 Epoch epoch);
 
@@ -94,6 +96,7 @@ class BookedUsers {
   std::uint64_t booked_rate_bps_ = 0;
   boost::unordered_flat_map<UserId, User> users_;
   std::set<std::pair<Epoch, UserId>> reviews_;
+  std::set<UserId> replacing_users_;  ///< Until `set_bookings` states the outcome.
 };
 
 /// Returns the terms and losses of a `Booking` or a `QuoteRequest`.

@@ -77,6 +77,7 @@ void apply_booking_rows(const BookingBatch& batch, ChargedForecast& charges) {
 
 void decide_booking_requests(BookingBatch& batch, ChargedForecast& charges, Epoch epoch) {
   const std::chrono::nanoseconds work_deadline = get_charged_time() + slice_duration;
+  bool has_accepted_replacement = false;
   for (auto& [serial, query, test, is_attempted, answer] : batch.requests) {
     charge_work(Work::forecast_request);
     is_attempted = true;
@@ -90,6 +91,9 @@ void decide_booking_requests(BookingBatch& batch, ChargedForecast& charges, Epoc
     }
     // Without an answer, a step of a scan or rebuild can have run, which is a slice of its own.
     if (!answer || get_charged_time() >= work_deadline) return;
+    // Such a refusal is deferred, and further ones would delay the commit that it waits for.
+    if (has_accepted_replacement && answer->has_quote() && !answer->quote().fits()) return;
+    has_accepted_replacement |= is_replacement(query.change()) && answer->quote().fits();
   }
 }
 

@@ -23,6 +23,10 @@ struct BookingBatch {
   std::vector<Request> requests;
 };
 
+inline bool is_replacement(const wire::BookingChange& change) {
+  return change.id() != 0 && change.has_booking();
+}
+
 void apply_booking_rows(const BookingBatch& batch, ChargedForecast& charges);
 /// Works for one slice of time, on the requests in order.
 /// An accepted change is in the forecast at once, and must be proposed before any later hold.

@@ -44,10 +44,6 @@ bool is_valid(const wire::BookingChange& change) {
               : change.id() != 0);
 }
 
-bool is_replacement(const wire::BookingChange& change) {
-  return change.id() != 0 && change.has_booking();
-}
-
 HostAnswer make_missing_booking_error(std::uint64_t id) {
   return make_error(HostAnswer::NOT_FOUND,
                     fmt::format("booking {:016x} does not exist, or was cancelled", id));
@@ -182,13 +178,12 @@ BookingBatch BookingService::take_batch() {
   for (const UserId user : std::exchange(updated_users_, {}))
     batch.updated_rows.emplace_back(environment_.table.get_rows().get_encoded_row(user));
   has_task_seen_replacement_ = uncommitted_replacement_count_ > 0;
-  // No other replacement starts before the first deferred request has its final verdict.
-  const auto deferred = std::ranges::find_if(requests_, &Request::is_deferred);
+  // Deferred requests wait for the uncommitted replacements, and further replacements for them.
+  const bool has_deferred_request = std::ranges::any_of(requests_, &Request::is_deferred);
   for (Request& request : requests_) {
     if (batch.requests.size() == max_requests_per_task) break;
-    if (deferred != requests_.end() &&
-        ((is_replacement(request.query.change()) && &request != &*deferred) ||
-         (request.is_deferred && has_task_seen_replacement_)))
+    if (request.is_deferred ? has_task_seen_replacement_
+                            : has_deferred_request && is_replacement(request.query.change()))
       continue;
     // `handle_timer` ends only a request that is in no task.
     request.is_in_task = request.is_started && environment_.get_time() < request.deadline;

@@ -64,6 +64,7 @@ class ChargedForecast {
   /// Returns the sum of the minimums that the forecast has.
   std::uint64_t get_charged_rate_bps() const { return charged_rate_bps_; }
   std::uint64_t get_booked_rate_bps() const { return bookings_.get_booked_rate_bps(); }
+  bool has_uncommitted_replacement() const { return bookings_.has_uncommitted_replacement(); }
 
  private:
   struct Charge {

@@ -54,7 +54,7 @@ std::vector<RegionId> HoldAuthority::list_unread_regions(Epoch epoch) const {
   return regions;
 }
 
-void HoldAuthority::decide_requests(std::span<const RegionId> unread_regions, HoldBatch& batch) {
+bool HoldAuthority::decide_requests(std::span<const RegionId> unread_regions, HoldBatch& batch) {
   std::erase_if(requests_, [this](const Request& request) {
     const auto& serials = request_serials_[request.region];
     const auto found = serials.find(request.entry.user);
@@ -71,12 +71,17 @@ void HoldAuthority::decide_requests(std::span<const RegionId> unread_regions, Ho
     entries.emplace_back(request.region, request.entry);
     evaluated_requests.push_back(&request);
   }
-  if (entries.empty()) return;
+  if (entries.empty()) return true;
+  bool has_deferred_refusal = false;
   const auto verdicts = charges_.admit_requests(entries, epoch_);
   for (std::size_t index = 0; index < verdicts.size(); ++index) {
     const std::optional<AdmissionVerdict>& verdict = verdicts[index];
     batch.has_undecided_requests |= !verdict;
     if (!verdict) continue;
+    if (!verdict->admitted && charges_.has_uncommitted_replacement()) {
+      has_deferred_refusal = true;
+      continue;
+    }
     const Request& request = *evaluated_requests[index];
     request_serials_[request.region].erase(request.entry.user);
     if (verdict->bottleneck.kind != BottleneckKind::none)
@@ -85,6 +90,7 @@ void HoldAuthority::decide_requests(std::span<const RegionId> unread_regions, Ho
                                                       verdict->admitted, verdict->reason,
                                                       charges_.find_booked_epoch(request.entry)});
   }
+  return !has_deferred_refusal;
 }
 
 void HoldAuthority::encode_changes(HoldBatch& batch) {
@@ -117,11 +123,12 @@ void HoldAuthority::run_batch(HoldBatch& batch) {
   }
   const std::vector<RegionId> unread_regions = list_unread_regions(epoch_);
   is_complete_ = unread_regions.empty();
-  decide_requests(unread_regions, batch);
+  // A further replacement would defer the refusal again.
+  const bool allows_replacements = decide_requests(unread_regions, batch);
   const bool has_requests = !requests_.empty();
   // A verdict is sent when its task ends, so quotes yield to it, though not for ever.
   const bool yields = has_requests && epoch_ < last_slice_epoch_ + max_slice_delay_epochs;
-  if (is_complete_ && !yields) {
+  if (is_complete_ && allows_replacements && !yields) {
     decide_booking_requests(batch.bookings, charges_, epoch_);
     last_slice_epoch_ = epoch_;
   }

@@ -67,7 +67,8 @@ class HoldAuthority {
   void apply_report(const RegionReport& report);
   /// Returns the regions whose minimums the forecast can lack.
   std::vector<RegionId> list_unread_regions(Epoch epoch) const;
-  void decide_requests(std::span<const RegionId> unread_regions, HoldBatch& batch);
+  /// Returns false if a refusal waits for the outcome of a booking's replacement.
+  bool decide_requests(std::span<const RegionId> unread_regions, HoldBatch& batch);
   void encode_changes(HoldBatch& batch);
 
   const Network& network_;

@@ -29,6 +29,39 @@ class LateChangeTest : public CustomerClusterTest {
     return send_query(make_booking(user, start)).booking().bookings().at(0).booking().id();
   }
 
+  wire::HostQuery make_large_booking(std::uint32_t user, Duration start) const {
+    wire::HostQuery query = make_booking(user, start);
+    *query.mutable_booking()->mutable_change()->mutable_booking()->mutable_terms() =
+        customer::to_wire_terms({50'000'000});
+    return query;
+  }
+
+  std::vector<std::uint64_t> fill_port(Duration start) {
+    std::vector<std::uint64_t> ids;
+    while (true) {
+      const HostAnswer answer = send_query(make_large_booking(create_terminal(west), start));
+      if (answer.booking().bookings().empty()) return ids;
+      ids.push_back(answer.booking().bookings(0).booking().id());
+    }
+  }
+
+  /// Sends all replacements at once, and returns the number of accepted ones.
+  std::size_t replace_bookings(const std::vector<std::uint64_t>& ids, Duration start) {
+    std::vector<HostAnswer> answers;
+    for (const std::uint64_t id : ids) {
+      wire::HostQuery query = make_large_booking(0, start);
+      query.mutable_booking()->mutable_change()->set_id(id);
+      cluster.call_node(agent, [&] {
+        dynamic_cast<ApiAgent&>(get_node(agent)).handle_query(query, [&](HostAnswer answer) {
+          answers.push_back(std::move(answer));
+        });
+      });
+    }
+    while (answers.size() < ids.size()) run_for(10ms);
+    return std::ranges::count_if(
+        answers, [](const HostAnswer& answer) { return !answer.booking().bookings().empty(); });
+  }
+
   void cancel_booking(std::uint64_t id) {
     wire::HostQuery query;
     query.mutable_booking()->mutable_change()->set_id(id);
@@ -150,43 +183,34 @@ TEST_F(LateChangeTest, LeaderAppendsNoChangeAfterItsDeadline) {
 }
 
 TEST_F(LateChangeTest, ExpiredReplacementLeavesOnlyTheOldBookingCharged) {
-  const auto make_large_booking = [&](std::uint32_t user, Duration start) {
-    wire::HostQuery query = make_booking(user, start);
-    *query.mutable_booking()->mutable_change()->mutable_booking()->mutable_terms() =
-        customer::to_wire_terms({50'000'000});
-    return query;
-  };
-  const auto fill_port = [&](Duration start) {
-    std::vector<std::uint64_t> ids;
-    while (true) {
-      const HostAnswer answer = send_query(make_large_booking(create_terminal(west), start));
-      if (answer.booking().bookings().empty()) return ids;
-      ids.push_back(answer.booking().bookings(0).booking().id());
-    }
-  };
   const std::vector<std::uint64_t> ids = fill_port(10min);
   ASSERT_GT(ids.size(), 2);
-  const auto replace_all = [&](Duration start) {
-    std::vector<HostAnswer> answers;
-    for (const std::uint64_t id : ids) {
-      wire::HostQuery query = make_large_booking(0, start);
-      query.mutable_booking()->mutable_change()->set_id(id);
-      cluster.call_node(agent, [&] {
-        dynamic_cast<ApiAgent&>(get_node(agent)).handle_query(query, [&](HostAnswer answer) {
-          answers.push_back(std::move(answer));
-        });
-      });
-    }
-    while (answers.size() < ids.size()) run_for(10ms);
-    return std::ranges::count_if(
-        answers, [](const HostAnswer& answer) { return !answer.booking().bookings().empty(); });
-  };
-  EXPECT_EQ(replace_all(10min), ids.size()) << "concurrent replacements fit a full port";
+  EXPECT_EQ(replace_bookings(ids, 10min), ids.size()) << "concurrent replacements fit a full port";
   delay_agent(6s, 12s);
-  EXPECT_EQ(replace_all(5h), 0);
+  EXPECT_EQ(replace_bookings(ids, 5h), 0);
   run_for(10s);
   EXPECT_THAT(fill_port(10min), testing::IsEmpty());
   EXPECT_GE(fill_port(5h).size(), ids.size() - 1);
+}
+
+TEST_F(LateChangeTest, ExpiredPostponementLeavesOnlyTheOldBookingCharged) {
+  const std::vector<std::uint64_t> ids = fill_port(10min);
+  delay_agent(6s, 12s);
+  EXPECT_EQ(replace_bookings(ids, 55min), 0);
+  run_for(10s);
+  EXPECT_THAT(fill_port(1min), testing::IsEmpty());
+  EXPECT_GE(fill_port(65min).size(), ids.size() - 1);
+}
+
+TEST_F(LateChangeTest, PostponementsInAFullPortTakeNoLongerThanInAnEmptyOne) {
+  const std::vector<std::uint64_t> ids = fill_port(10min);
+  const auto measure_replacements = [&](Duration start) {
+    const Time start_time = cluster.get_time();
+    EXPECT_EQ(replace_bookings(ids, start), ids.size());
+    return (cluster.get_time() - start_time) / 1ms;
+  };
+  const auto postponement_ms = measure_replacements(11min);
+  EXPECT_LE(postponement_ms, 2 * measure_replacements(5h));
 }
 
 TEST_F(LateChangeTest, LeaderWithAFastClockExpiresNoBookingAndNoKey) {

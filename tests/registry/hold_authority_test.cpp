@@ -216,6 +216,32 @@ TEST_F(HoldAuthorityTest, TerminalIsChargedTheLargerOfItsAdmissionAndItsStayInOn
   EXPECT_LE(fill_position(2000, port), 1);
 }
 
+TEST_F(HoldAuthorityTest, HoldIsNotRefusedForBothVersionsOfABooking) {
+  std::uint32_t count = 0;
+  while (try_book(count, port, make_stay(port, 0s, 1h))) ++count;
+  for (int index = 0; index < 3; ++index) {
+    wire::Customer cancelled;
+    cancelled.set_user(--count);
+    run_task({.bookings = {.rows = {cancelled.SerializeAsString()}}});
+  }
+  const LatLon berth{port.lat_deg, port.lon_deg + 0.01};
+  HoldBatch outcomes;
+  for (std::uint32_t user = 0; user < count; ++user) {
+    Request request = make_booking(user, make_stay(berth, 0s, 1h));
+    if (!finish_request(request).fits()) break;
+    wire::Customer row;
+    row.set_user(user);
+    *row.mutable_booking_list()->add_bookings() = request.query.change().booking();
+    outcomes.bookings.rows.push_back(row.SerializeAsString());
+  }
+  HoldBatch batch = run_task({.reports = {make_report(1000, port, ship_terms)}});
+  while (batch.has_undecided_requests) batch = run_task({});
+  ASSERT_FALSE(batch.results.contains({})) << outcomes.bookings.rows.size() << " replacements";
+  batch = run_task(outcomes);
+  while (batch.has_undecided_requests) batch = run_task({});
+  EXPECT_TRUE(batch.results.at({}).verdicts.at(0).is_admitted);
+}
+
 TEST_F(HoldAuthorityTest, BookingIsTestedAgainstTheNetworkOfItsTime) {
   const wire::Itinerary later_stay = make_stay(port, 10 * day, 11 * day);
   const std::uint32_t present_count = get_quote(later_stay).max_count();
