@@ -12,3 +12,12 @@ Every link that ended after the node's last contact started a recovery, and the 
 **Test.** `Shares.LinkThatStartedAndEndedDuringAnInterruptionStartsNoRecovery`.
 
 **Cost.** None.
+
+## The node took its own pause for a cut
+
+With that fix, the seed still failed once. The reply to the node's last probe had timed out during the pause, so that round stayed unanswered. With two new rounds and the gap in the gateways' times,
+it looked like a pause of the gateways. The node announced a past cut, and all of its users recovered.
+
+**Missing rule.** After a pause that outlasts a probe, the counts of silence say nothing, as after a sleep.
+
+**Test.** `GatewayPathTest.PauseThatOutlastsAProbeIsNoCut`.

@@ -51,6 +51,10 @@ GatewayPaths::GatewayPaths(const Identity& self, EpochClock& clock)
       next_review_time_(self.context.get_time()) {}
 
 void GatewayPaths::send_probes(bool samples_clock) {
+  // The replies to the probes before a long pause of this node have timed out in its own queue.
+  if (self_.context.get_time() - clock_request_timeout + min_count_interval > next_count_time_ &&
+      !is_reply_overdue())
+    suspend_probing();
   probing_ = true;
   if (const Time now = self_.context.get_time(); now >= next_count_time_ || !active_confirmed_) {
     next_count_time_ = now + min_count_interval;
@@ -247,6 +251,12 @@ void GatewayPaths::fail_over_if_due() {
 }
 
 bool GatewayPaths::has_missed_probe() const {
+  // Late replies to older rounds can still arrive in a cut, but no relay loses a redundant round.
+  if (!unanswered_rounds_.empty() && unanswered_rounds_.front() >= redundancy_start_ &&
+      mean_round_trip_ < max_round_trip &&
+      self_.context.get_time() - self_.context.get_input_delay() - unanswered_rounds_.front() >
+          max_round_trip)
+    return true;
   // A slow or lossy relay explains one silent epoch. It postpones the disconnection, but minimums
   // must not wait for that.
   const bool is_reliable = self_.context.get_time() >= loss_expiry_ &&

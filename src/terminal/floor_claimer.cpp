@@ -35,6 +35,18 @@ void FloorClaimer::claim_floor(const Terminal& terminal, AccessNodeId node, Floo
                       .preemption_delay_epochs = preemption_delay_epochs});
 }
 
+// A plan's margin would waste units for as long as a suspicion lasts.
+Floor FloorClaimer::raise_modulation(const Terminal& terminal, const FloorPart& part) const {
+  const Grant& grant = terminal.find_link(part.node)->grant;
+  if (grant.floor.contended || grant.origin == GrantOrigin::protection) return part.floor;
+  const Epoch epoch = get_last_mapped_epoch(clock_.get_time());
+  const Cqi cqi =
+      std::max(part.floor.cqi, radio_.get_lowest_cqi(terminal.user, part.node, part.floor.beam,
+                                                     epoch + 1, epoch + preferred_claim_epochs));
+  return {part.floor.beam, cqi,
+          get_beam_units(get_rate_bps(part.floor, part.bandwidth), cqi, part.bandwidth)};
+}
+
 // Copies, best-effort units and floors that the terminal has just given up can all come to carry
 // the minimum. Any of them can end with the next map, unless a claim makes them a floor.
 bool FloorClaimer::retain_units(const Terminal& terminal, const FloorSet& floors, Threat threat) {
@@ -54,12 +66,7 @@ bool FloorClaimer::retain_units(const Terminal& terminal, const FloorSet& floors
          get_rate_bps(view->floor, view->bandwidth) >= get_rate_bps(floor, view->bandwidth)))
       continue;
     const NodeState& node = nodes_.get_node(link.node);
-    // On a suspicion, a search claims the best-effort units of an uncontended beam.
-    const bool is_eligible =
-        trusts_suspected_nodes
-            ? !node.has_failed(epoch)
-            : node.is_healthy() &&
-                  (link.grant.floor.contended || link.grant.origin == GrantOrigin::protection);
+    const bool is_eligible = trusts_suspected_nodes ? !node.has_failed(epoch) : node.is_healthy();
     if (link.held && !floor.is_empty() && parts.size() < parts.capacity() && is_eligible &&
         count_working_epochs(radio_, terminal.user, link.node, floor, epoch) > 0) {
       parts.push_back({.node = link.node, .floor = floor, .bandwidth = link.grant.bandwidth});
@@ -78,7 +85,8 @@ bool FloorClaimer::retain_units(const Terminal& terminal, const FloorSet& floors
   while (end != parts.end() && rate_bps < min_rate_bps) rate_bps += get_added_bps(*end++);
   if (rate_bps < min_rate_bps) return false;
   for (const FloorPart& part : std::ranges::subrange(parts.begin(), end)) {
-    claim_floor(terminal, part.node, part.floor);
+    claim_floor(terminal, part.node,
+                trusts_suspected_nodes ? part.floor : raise_modulation(terminal, part));
     if (trusts_suspected_nodes) claims_.add_redundancy(part.node);
   }
   return end != parts.begin();

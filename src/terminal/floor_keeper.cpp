@@ -230,9 +230,14 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
     if (view.is_contended() && !has_fallback) return time;
     for (const FloorPart& part : parts) {
       const NodeState& node = nodes_.get_node(part.node);
-      time = std::max({time, node.resumption_time, view.is_contended() ? time : node.alert_time});
+      // A congested host ignores a missed probe, except that each such map renews `alert_time`.
+      time = std::max(time,
+                      view.is_contended()
+                          ? std::max(node.resumption_time + max_drop_detection_time,
+                                     node.alert_time + epoch_duration)
+                          : std::max(node.resumption_time, node.alert_time) + suspicion_duration);
     }
-    return time + (view.is_contended() ? max_drop_detection_time : suspicion_duration);
+    return time;
   };
   // Best-effort units keep their short renewal until a map shows them as a floor. Only the maps of
   // contended beams are early enough to rely on.

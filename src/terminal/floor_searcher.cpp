@@ -124,6 +124,8 @@ std::span<const BeamOption> FloorSearcher::list_options(const Terminal& terminal
       if (view->is_durable || (tops_up && view->working_bps > 0))
         option.cqi = std::max(option.cqi, view->floor.cqi);
       set_own_floor(option, view->floor);
+      // The free units of a beam do not show a notice that a falling backhaul budget has caused.
+      if (view->has_notice) option.free_units = std::min(option.free_units, 0);
     } else if (const Link* link = view ? nullptr : terminal.find_link(option.node);
                link && link->grant.floor.kind == FloorKind::copy &&
                link->grant.beam == option.beam) {

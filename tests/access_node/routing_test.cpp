@@ -225,6 +225,19 @@ TEST_F(GatewayPathTest, LateRepliesToAnAnsweredRoundDoNotDelayTheDetectionOfACut
   }
 }
 
+TEST_F(GatewayPathTest, UnansweredRoundOfRedundantProbesIsAMissedProbe) {
+  max_gateway_delay_s = 0.03;
+  probe_reorder = 0.2;
+  for (int cut_index = 0; cut_index < 20; ++cut_index) {
+    probe_loss = 0;
+    run_with_leader(5s);
+    probe_loss = 1;
+    run_with_leader(3 * epoch_duration);
+    const wire::GrantMap& map = hosts[0].maps.back();
+    EXPECT_TRUE(map.probe_missed() || map.gateway_overdue() || map.no_gateway()) << cut_index;
+  }
+}
+
 TEST_F(GatewayPathTest, RedundantProbesEndAfterTheLoss) {
   const auto count_probes = [&](double loss) {
     probe_loss = loss;
@@ -248,6 +261,14 @@ TEST_F(GatewayPathTest, OwnPauseIsNeitherACutNorALossyRelay) {
   EXPECT_EQ(std::ranges::count_if(hosts[0].maps, &wire::GrantMap::gateway_overdue), 0);
   // A node that suspects a loss sends 8 probes in each of these 50 epochs.
   EXPECT_LT(select_messages(wire::Message::kTimeRequest).size(), 300);
+}
+
+TEST_F(GatewayPathTest, PauseThatOutlastsAProbeIsNoCut) {
+  for (int pause_index = 0; pause_index < 20; ++pause_index) {
+    true_time += clock_request_timeout + from_seconds(random.draw_uniform(0.1, 0.2));
+    run_with_leader(node_lateness_duration + from_seconds(random.draw_uniform(4, 4.1)));
+  }
+  EXPECT_EQ(std::ranges::count_if(hosts[0].maps, &wire::GrantMap::gateway_overdue), 0);
 }
 
 TEST_F(GatewayPathTest, LateNodeToleratesGapsInRepliesAndStillAnnouncesACut) {

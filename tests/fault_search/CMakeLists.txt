@@ -95,6 +95,13 @@ foreach(class seed IN ZIP_LISTS classes seeds)
   add_test(NAME fault_search.former_failures.charged.${class}.${seed}
     COMMAND fault_search --class ${class} --seed ${seed} --count 1 --jobs 1)
 endforeach()
+# Minimums that once lost a floor without a cause.
+set(classes no-fault single single several several several)
+set(seeds 13000572 9700228 9800023 9600187 9700284 13000022)
+foreach(class seed IN ZIP_LISTS classes seeds)
+  add_test(NAME fault_search.former_failures.charged.${class}.${seed}
+    COMMAND fault_search --class ${class} --seed ${seed} --count 1 --jobs 1)
+endforeach()
 # Former expected failures. Each also passed with three other values of `run.seed`, at 90% of the
 # time limits. With 20 more, `clocks` 469 and `single` 5500004 failed once each; known_failures has
 # those runs.

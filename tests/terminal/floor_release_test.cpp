@@ -90,6 +90,18 @@ TEST_F(FloorRelease, ContendedFloorStaysUntilAMapShowsBestEffortUnitsAsAFloor) {
   EXPECT_THAT(claims, testing::ElementsAre(IsClaim(0, release)));
 }
 
+TEST_F(FloorRelease, CongestedHostKeepsASecondFloorWhileTheFirstMissesProbes) {
+  renew_links({0}, 2, 2);
+  context.now += 2 * epoch_duration;  // This stall makes the host congested.
+  renew_links({0}, 3, 5);
+  send_map(0, 6, {.probe_missed = true});
+  send_map(1, 6, {{make_contended_grant(floor, GrantOrigin::restore)}});
+  run_until(get_epoch_start(6) + first_map_offset);
+  ASSERT_THAT(claims, Not(Contains(IsClaim(1, release))));
+  renew_links({0, 1}, 7, 8);
+  EXPECT_THAT(claims, Contains(IsClaim(1, release)));
+}
+
 using SecondFloor = GroupFixture;
 
 TEST_F(SecondFloor, StaysUntilTheChannelOfItsFirstEpochIsKnown) {
@@ -101,6 +113,19 @@ TEST_F(SecondFloor, StaysUntilTheChannelOfItsFirstEpochIsKnown) {
   radio.cqis.fill(granted_cqi - 1);
   run_until(get_epoch_start(2) + first_map_offset);
   EXPECT_THAT(claims, Not(Contains(IsClaim(1, release))));
+}
+
+using NoticeOnAFreeBeam = GroupFixture;
+
+TEST_F(NoticeOnAFreeBeam, SearchClaimsOnAnotherNode) {
+  admit_user({.min_rate_bps = min_rate_bps});
+  radio.beam_end_epoch = 0;
+  send_map(0, 1, {{make_floor_grant(make_floor(min_rate_bps, granted_cqi, 1))}});
+  rooms[1] = make_room(units_per_beam);
+  send_claim_reply(AccessNodeId{0}, {{user, ClaimOutcome::preempted, 0, 3}});
+  renew_links({0}, 2, 2);
+  run_until(get_epoch_start(2) + first_map_offset);
+  EXPECT_THAT(claims, testing::ElementsAre(IsClaim(1, minimum)));
 }
 
 using LateNode = GroupFixture;
@@ -133,17 +158,18 @@ TEST_F(LateNode, OverdueReleaseOfANeededFloorIsCancelled) {
   EXPECT_THAT(claims, Contains(IsClaim(1, minimum)));
 }
 
-using SuspectedNode = GroupFixture;
+struct SuspectedNode : GroupFixture, testing::WithParamInterface<GrantOrigin> {};
 
-TEST_F(SuspectedNode, SharedCopyIsRetainedWithoutASearch) {
+TEST_P(SuspectedNode, UnitsOnAnotherNodeAreRetainedWithoutASearch) {
+  radio.cqis.fill(granted_cqi);
   // A search prefers beam 1, where the link has no units for the next map.
   radio.beam_end_epoch = 6;
   admit_user({.min_rate_bps = min_rate_bps});
   const Floor floor = make_floor(min_rate_bps);
-  Grant copy = make_grant({0, floor.unit_count});
-  copy.origin = GrantOrigin::protection;
+  Grant grant = make_grant({0, floor.unit_count});
+  grant.origin = GetParam();
   send_map(0, 1, {{make_floor_grant(make_floor(min_rate_bps, granted_cqi, 1))}});
-  send_map(1, 1, {{copy}});
+  send_map(1, 1, {{grant}});
   send_map(0, 2, {.probe_missed = true});
   send_map(1, 2);
   run_until(get_epoch_start(2));
@@ -151,6 +177,9 @@ TEST_F(SuspectedNode, SharedCopyIsRetainedWithoutASearch) {
   EXPECT_THAT(claims.front(), IsClaim(1, minimum));
   EXPECT_EQ(claims.front().row.floor, floor);
 }
+
+INSTANTIATE_TEST_SUITE_P(Origins, SuspectedNode,
+                         testing::Values(GrantOrigin::protection, GrantOrigin::plan));
 
 using SplitMinimum = GroupFixture;
 

@@ -1,0 +1,13 @@
+# Shared copies and best-effort units ended while they carried the minimum
+
+**Found by** the fault search: `several` 13000022, with 153 `displaced_minimum`.
+
+**Trace.** A cell was cut just after a host's restart. Its floors were suspected, and shared copies or best-effort units on satellites carried the minimums. The next map ended those units.
+
+**Cause.** On a suspicion, a terminal retained only dedicated copies and contended units. It left the others to its search, which a backlog delayed until after the map.
+
+**Fix.** It retains any units that carry the minimum. Retaining only copies left 1 and 3 violations in two of four runs.
+
+**Test.** `SuspectedNode.UnitsOnAnotherNodeAreRetainedWithoutASearch`.
+
+**Cost.** A retained copy keeps its modulation, where the search would have taken the best one.
