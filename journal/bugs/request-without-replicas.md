@@ -6,6 +6,8 @@
 
 **Fix.** An access node sends it too, if it hears no replica of the region for 1 s after it has forwarded an overdue request. That answer decides nothing, so it may cross an acknowledgement, as a follower's can.
 
+Only a `Downlink` counts as hearing one. At first any message did, and the stricter `check` failed `several` 5047, whose replicas could send but not receive.
+
 **Rejected.** A timeout in the terminal is simpler, but `unanswered_request` could then never occur, whatever the cluster did.
 
 **Cost.** An access node keeps a bounded number of overdue batches for 1 s.

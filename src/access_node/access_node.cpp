@@ -332,7 +332,9 @@ class AccessNode final : public Node, public BeamInspector {
   }
 
   bool handle_controller_message(const Envelope& envelope, wire::Message& message) {
-    if (!timeouts_.is_idle() && envelope.source.index < self_.network.controllers.size()) {
+    // A replica that hears nothing can still send its own messages, so only an answer counts.
+    if (message.has_downlink() && !timeouts_.is_idle() &&
+        envelope.source.index < self_.network.controllers.size()) {
       timeouts_.cancel_requests(
           self_.network.get_controller(to_id<ControllerId>(envelope.source.index)).region);
     }

@@ -12,14 +12,14 @@ namespace skylease::access_node {
 /// follower's, that answer decides nothing.
 class TimeoutResponder {
  public:
-  /// Any replica answers an overdue request or a Hello within a round trip.
+  /// Any replica answers an overdue request within a round trip.
   static constexpr Duration replica_silence_timeout = 1s;
 
   TimeoutResponder(const Identity& self, const HostRouter& router) : self_(self), router_(router) {}
 
   /// Stores the overdue requests of `uplink`, whose region and terminal host are valid.
   void add_requests(const wire::Uplink& uplink);
-  /// Call for each message from a replica of `region`.
+  /// Call for each `Downlink` from a replica of `region`.
   void cancel_requests(RegionId region) { batches_.erase(region); }
   void send_due_answers();
   bool is_idle() const { return batches_.empty(); }

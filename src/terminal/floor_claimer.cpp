@@ -38,7 +38,7 @@ void FloorClaimer::claim_floor(const Terminal& terminal, AccessNodeId node, Floo
 // A plan's margin would waste units for as long as a suspicion lasts.
 Floor FloorClaimer::raise_modulation(const Terminal& terminal, const FloorPart& part) const {
   const Grant& grant = terminal.find_link(part.node)->grant;
-  if (grant.floor.contended || grant.origin == GrantOrigin::protection) return part.floor;
+  if (grant.floor.contended || grant.floor.kind == FloorKind::copy) return part.floor;
   const Epoch epoch = get_last_mapped_epoch(clock_.get_time());
   const Cqi cqi =
       std::max(part.floor.cqi, radio_.get_lowest_cqi(terminal.user, part.node, part.floor.beam,

@@ -40,7 +40,8 @@ class FloorClaimer {
   /// What can keep the floors from carrying the minimum in the next map.
   enum class Threat : std::uint8_t { channel, preemption, node_failure };
 
-  /// Returns the floor of `part`, at the best modulation if it has uncontended best-effort units.
+  /// Returns the floor of `part`, at the best modulation if it has uncontended best-effort units
+  /// or a shared copy.
   Floor raise_modulation(const Terminal& terminal, const FloorPart& part) const;
   /// Returns true if it sent a claim.
   bool retain_units(const Terminal& terminal, const FloorSet& floors, Threat threat);
