@@ -29,3 +29,7 @@ Both are stored in `tests/fault_search/known_failures`. The first fails at 040e3
 
 In `later_arrival_follows_a_preemption` with seed 3, higher ranks cut two of a minimum's three parts, and a fourth part evicted the third. `check` added all four, found that the evicted beam would have served the minimum, and counted an `overcommit` for the later arrival there.
 An evicted beam is now `immaterial_beam` unless it would have served together with the best `max_links` - 1 other nodes. This counts less; a model reviewer narrowed a first version. `LaterArrivalMayTakeUnitsThatWouldNotHaveServedTheMinimum` plants both sides.
+
+## More passes without a traced fix
+
+`payloads` 13000909, `contracts-single` 17000054 and the registry's seeds 7000294, 7000045 and 7000381 are plain tests now, and passed before any fix for them. None counts as fixed.

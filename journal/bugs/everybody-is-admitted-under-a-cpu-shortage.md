@@ -10,5 +10,4 @@ Admitted minimums missed their maps, and millions of repeated requests and `comm
 
 **Tests.** `NewcomerThrottleTest`, `RequestWindowTest`, `DeadlineTest.AnswerClockIncludesTheWaitInTheHost`, and the scenarios `overload_of_*` and `overload_causes_elections` in `tests/fault_search/regressions`, which were known failures.
 
-**Cost.** History files have version 16, and one more row per request. Answer times include the wait in the host. A burst on an idle cluster needs about 2 s to open the window, and its tail can be refused once:
-`KnownIssueLongRoundTripRefusesAPartOfABurst`. A busy machine admits fewer users than it could carry without faults.
+**Cost.** History files have version 16, and one more row per request. Answer times include the wait in the host. A burst on an idle cluster needs about 2 s to open the window, and its tail could be refused once, until [the limits changed](../throttle-limits.md). A busy machine admits fewer users than it could carry without faults.

@@ -10,4 +10,6 @@
 
 **Test.** `SuspectedNode.UnitsOnAnotherNodeAreRetainedWithoutASearch`.
 
-**Cost.** A retained copy keeps its modulation, where the search would have taken the best one.
+**Cost.** A retained dedicated copy keeps its modulation, where the search would have taken the best one.
+
+**Wrong at first.** The floor kept a shared copy's modulation, which wastes units. In a full area, one failure then suspended minimums for 3 s, and `test_full_beams.py` failed on all three seeds. A shared copy is now claimed at the best modulation too. The longest outage of that test is 1.1 to 1.3 s; seed 2 had 0.4 s before.

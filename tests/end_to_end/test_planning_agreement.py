@@ -165,3 +165,25 @@ def test_coverage_is_independent_of_other_populations(query_scenario):  # noqa: 
     for name, population in expected["populations"].items():
         assert result["populations"][name] == population
     assert set(expected["unsurvivable_failures"]) <= set(result["unsurvivable_failures"])
+
+
+def test_capacity_agrees_with_a_run_in_a_small_area(
+        query_scenario, run_skylease, tmp_path):  # noqa: F811
+    lat_deg = 15.94132441202433
+    network = (
+        "run.duration_s = 34\n"
+        'payloads = [{ name = "p", beam_columns = 1, beam_rows = 1, feeder_gbps = 1 }]\n'
+        '[[shells]]\npayload = "p"\nsatellites = 600\nplanes = 24\nphasing = 1\naltitude_km = 800\n'
+        + format_gateways([(lat_deg, 0), (lat_deg, 8), (lat_deg, 16)]))
+    town = format_population("town", 96, "min_rate_kbps = 2000\narrival_s = [0, 5]",
+                             f"lat_deg = {lat_deg}, lon_deg = 8, radius_km = 30")
+    new = format_population("new", 37, "min_rate_kbps = 5000\narrival_s = [8, 10]",
+                            f"lat_deg = {lat_deg}, lon_deg = 9, radius_km = 10")
+    arguments = ("--population", "new", "--horizon-h", 0)
+    area_capacity = query_scenario("capacity", network + new, *arguments)["capacity"]
+    text = network + town + new
+    planned = query_scenario("capacity", text, *arguments)["admitted"]
+    report = json.loads(
+        (simulate_scenario(run_skylease, tmp_path, text) / "report.json").read_text())
+    admitted_count = report["populations"]["new"]["admitted_minimums"]
+    assert planned - admitted_count <= 0.03 * area_capacity

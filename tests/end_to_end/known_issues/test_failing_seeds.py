@@ -16,6 +16,8 @@ SEEDS += [("contracts", 16000692),
           *(("contracts-single", 17000000 + offset) for offset in (45, 323, 388, 808))]
 SEEDS += [*(("backhaul", seed) for seed in (71000233, 71000718, 71000929, 73000306, 73000956)),
           ("payloads", 75000078), ("payloads-backhaul", 71000019), ("payloads-backhaul", 71000233)]
+SEEDS += [("several", 81000017), ("uplink-single", 92000005), ("payloads-single", 93000012),
+          *(("contracts-single", 73000000 + offset) for offset in (8, 45, 72))]
 
 
 @mark_known_issue("a stored failure; any change of timing can hide it without fixing it")
