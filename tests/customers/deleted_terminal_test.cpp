@@ -37,6 +37,7 @@ TEST_F(DeletedTerminalTest, HostKeepsUnder300BytesOfEach) {
   constexpr int batch_count = 20;
   constexpr int batch_size = 500;
   const std::int64_t initial_bytes = measure_host_bytes();
+  if (mallinfo2().uordblks == 0) GTEST_SKIP() << "mallinfo2 does not report a sanitizer's heap";
   for (int batch = 0; batch < batch_count; ++batch) {
     Commands deletions;
     for (const std::uint32_t user : create_terminals(batch_size, west, {make_request(0)}))
