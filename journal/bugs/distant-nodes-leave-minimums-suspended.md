@@ -20,3 +20,5 @@
 **Not fixed.** Terminals still assume that maps leave and arrive at the usual times, and have no guarantees. With 80 ms, each of four seeds has 1 to 4 `displaced_minimum`, and no `unserved_minimum`.
 
 **Tests.** `regressions/rain_with_distant_access_nodes`, and `known_issues/test_distant_machines.py` on real processes. `known_failures/distant_node_withdraws_a_floor` is expected to fail.
+
+**Not fully fixed.** At 40 ms on real processes, `test_distant_machines.py` had no `unserved_minimum` in three runs and two in a fourth, beside a busy CI. That was not traced, so both of its counters stay an expected failure.

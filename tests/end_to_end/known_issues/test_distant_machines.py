@@ -25,5 +25,4 @@ def test_minimums_use_spare_units_in_rain(program, tmp_path):
             machines["other"].directory, machines["victim"].directory)
         counts = {name: sum(report["violations"][name] for report in reports)
                   for name in ("unserved_minimum", "displaced_minimum")}
-        assert counts["unserved_minimum"] == 0
-        assert_promise(counts["displaced_minimum"] == 0, counts)
+        assert_promise(not any(counts.values()), counts)
