@@ -112,3 +112,22 @@ Seed 7303 was also the invalid run of e7c9cfa, and has never been invalid at 918
 
 The third run of `040e38ba` is invalid by lag: its virtual CPUs waited 795 s for the host's, against 2 to 103 s in the others. The only clear cost is 130 to 180 MiB, which matches the
 [position-independent node program](bugs/node-program-without-randomization.md) and the [larger forecast](restricted-minimums.md).
+
+## The fixes of floors, ranks, clocks and the throttle
+
+`zanthe-faults` on an idle 32-core AMD EPYC, timed alternately with seeds 830001, 830002 and 830003. All six runs are valid and have no violation, and both commits admitted the same users and minimums.
+
+| Measure | `074e11e7` | `ebbb448d` |
+|---|---|---|
+| Lost epochs per million | 10.26; 8.63; 9.08 | 9.20; 10.12; 8.87 |
+| Traffic, Gbit/s | 401.9; 401.4; 401.9 | 401.8; 401.5; 401.9 |
+| Cores | 9.38; 9.25; 9.34 | 9.48; 9.29; 9.56 |
+| Memory, MiB | 6,451; 6,472; 6,479 | 6,573; 6,516; 6,522 |
+| Late users after failures | 3,415; 3,826; 4,000 | 4,010; 3,657; 3,846 |
+| Late users at settings | 22; 20; 25 | 70; 50; 42 |
+| Wall time with the check, s | 165.5; 163.8; 164.3 | 169.1; 168.4; 168.7 |
+
+Cores, memory, late users at settings and the wall time are higher on every seed. None of these was traced.
+
+The first run of fresh seeds from 84000000 on `ebbb448d` failed in `backhaul` (offsets 130, 315, 350, 414, 435, 659, 853), `payloads` (210, 287, 938), `uplink` (683) and `bookings` (210), of 1,000 each, and in none of 130 each of `no-fault`, `single` and `several`.
+Offset 210 is an admitted user's [repeated request](bugs/request-without-replicas.md). The others are not traced.
