@@ -92,3 +92,8 @@ Then 55 fresh seeds of `several` and 40 of `single` ran from 8810000, with charg
 
 For those two, `src/checker` counts no `overcommit` once earlier users have left no room. The independent check requires that in the first lost epoch. Each has a test for
 its rule, and the definition does not decide between them, so neither was changed.
+
+## On `ebbb448d`
+
+Of 93 fresh seeds of `several` from 84000000, 5 differ; 14 of `single` agreed on an earlier commit. The independent check counts more in each, and none is corrected.
+Offsets 18 and 52 have `leaked_lease`, and are not traced. Offsets 36, 39 and 67 have `link_limit`. In the rows read of 39 and 67, a link is released exactly at the start of an epoch for which it has a grant.
