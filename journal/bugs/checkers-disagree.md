@@ -95,5 +95,5 @@ its rule, and the definition does not decide between them, so neither was change
 
 ## On `ebbb448d`
 
-Of 93 fresh seeds of `several` from 84000000, 5 differ; 14 of `single` agreed on an earlier commit. The independent check counts more in each, and none is corrected.
+Of 96 fresh seeds of `several` from 84000000, 6 differ; 14 of `single` agreed on an earlier commit. The independent check counts more in each, and none is corrected.
 Offsets 18 and 52 have `leaked_lease`, and are not traced. Offsets 36, 39 and 67 have `link_limit`. In the rows read of 39 and 67, a link is released exactly at the start of an epoch for which it has a grant.
