@@ -97,4 +97,4 @@ its rule, and the definition does not decide between them, so neither was change
 
 Of 96 fresh seeds of `several` from 84000000, 6 differ; 14 of `single` agreed on an earlier commit. The independent check counts more in each, and none is corrected.
 Offsets 18 and 52 have `leaked_lease`, and are not traced. Offsets 36, 39 and 67 have `link_limit`. In the rows read of 39 and 67, a link is released exactly at the start of an epoch for which it has a grant.
-Offset 93 has `unserved_minimum`, and is not traced.
+Offset 93 has 1,792 `unserved_minimum`, and is not traced, so `check` may pass it wrongly.
